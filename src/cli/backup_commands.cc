@@ -86,8 +86,9 @@ Status RunSnapshotDiff(const DiffArguments& arguments) {
 }
 
 Status RunSend(const SendArguments& arguments) {
-  ASSIGN_OR_RETURN(const SendReport report,
-                   RunWithBackupCallbacks("send", std::bind_front(SendSnapshot, arguments.options)));
+  ASSIGN_OR_RETURN(
+      const SendReport report,
+      RunWithBackupCallbacks("send", std::bind_front(SendSnapshot, arguments.options)));
   if (!arguments.prints_json) {
     fmt::print(std::cout, "sent {} names, {} removals and {} renames to {} archives of {}\n",
                report.member_count, report.removal_count, report.rename_count,
@@ -153,7 +154,8 @@ void DefineReceive(CLI::App& application) {
       "receive", "Restore the archives of send into a project, and create their snapshots");
   command.add_option("DIRECTORY", options.directory, "New or empty, or the target of the base")
       ->required();
-  command.add_option("ARCHIVE", options.archive_paths, "All parts of one or more backups, in order")
+  command
+      .add_option("ARCHIVE", options.archive_paths, "All parts of one or more backups, in order")
       ->required();
   command.add_flag("--verify-only", options.verifies_only,
                    "Read and check the archives, and change nothing");

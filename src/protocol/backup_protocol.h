@@ -30,8 +30,8 @@ struct FetchRequest {
 struct FetchedFile {
   void Visit(auto& archive) {
     archive(id, mode, uid, gid, link_count, device_number, size, allocated_bytes, access_time,
-            modification_time, birth_epoch, fingerprint, is_nested_project,
-            has_extended_attributes, has_data);
+            modification_time, birth_epoch, fingerprint, is_nested_project, has_extended_attributes,
+            has_data);
   }
   [[nodiscard]] bool Exists() const { return id != InodeId(); }
 
@@ -85,7 +85,9 @@ struct ChangeHint {
 // For a directory of both snapshots, the hints include each name that refers to another inode, to
 // another fingerprint, or to a directory that has hints. They may include further names.
 struct ChangeHints {
-  void Visit(auto& archive) { archive(LongSequence<std::string>{failure}, TrailingSequence<decltype(hints)>{hints}); }
+  void Visit(auto& archive) {
+    archive(LongSequence<std::string>{failure}, TrailingSequence<decltype(hints)>{hints});
+  }
 
   // Unless this is empty, it says why the trees must be compared in full.
   std::string failure;

@@ -16,8 +16,9 @@ void CorrectHeaderChecksums(std::string& bytes) {
     if (bytes.compare(offset + 257, 5, "ustar") == 0) {
       bytes.replace(offset + 148, 8, 8, ' ');
       const std::span header(reinterpret_cast<const uint8_t*>(&bytes[offset]), 512);
-      bytes.replace(offset + 148, 7,
-                    fmt::format("{:06o}{}", std::accumulate(header.begin(), header.end(), 0), '\0'));
+      bytes.replace(
+          offset + 148, 7,
+          fmt::format("{:06o}{}", std::accumulate(header.begin(), header.end(), 0), '\0'));
     }
   }
 }

@@ -26,15 +26,22 @@ def describe_data(path):
         while get_error_name(os.lseek, descriptor, end, os.SEEK_DATA) != "ENXIO":
             start = os.lseek(descriptor, end, os.SEEK_DATA)
             end = os.lseek(descriptor, start, os.SEEK_HOLE)
-            ranges[start] = hashlib.sha256(os.pread(descriptor, end - start, start)).hexdigest()
+            ranges[start] = hashlib.sha256(
+                os.pread(descriptor, end - start, start)
+            ).hexdigest()
     return ranges
 
 
 def describe_entry(path):
     status = os.lstat(path)
-    fields = {key: getattr(status, f"st_{key}") for key in ("mode", "uid", "gid", "mtime_ns", "rdev")}
+    fields = {
+        key: getattr(status, f"st_{key}")
+        for key in ("mode", "uid", "gid", "mtime_ns", "rdev")
+    }
     names = os.listxattr(path, follow_symlinks=False)
-    fields["xattrs"] = {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
+    fields["xattrs"] = {
+        name: os.getxattr(path, name, follow_symlinks=False) for name in names
+    }
     if stat.S_ISLNK(status.st_mode):
         fields["target"] = os.readlink(path)
     elif stat.S_ISREG(status.st_mode):
@@ -64,7 +71,14 @@ class TreeEditor:
     """Makes random changes below `root`, and moves entries to and from `outside`."""
 
     NAMES = (*(b"%d" % number for number in range(12)), *UNUSUAL_NAMES[:8])
-    EXPECTED_ERRORS = (errno.EEXIST, errno.EINVAL, errno.EISDIR, errno.ENOTDIR, errno.ENOTEMPTY, errno.EPERM)
+    EXPECTED_ERRORS = (
+        errno.EEXIST,
+        errno.EINVAL,
+        errno.EISDIR,
+        errno.ENOTDIR,
+        errno.ENOTEMPTY,
+        errno.EPERM,
+    )
 
     def __init__(self, root, outside, random, creates_links=True):
         self.root = os.fsencode(root)
@@ -76,12 +90,18 @@ class TreeEditor:
         """Descends at random. Returns a directory if it meets no entry that satisfies `predicate`."""
         path = root or self.root
         while entries := sorted(
-            (entry for entry in os.scandir(path) if predicate(entry) or is_directory(entry)),
+            (
+                entry
+                for entry in os.scandir(path)
+                if predicate(entry) or is_directory(entry)
+            ),
             key=lambda entry: entry.name,
         ):
             entry = self.random.choice(entries)
             path = entry.path
-            if not is_directory(entry) or (predicate(entry) and self.random.random() < 0.5):
+            if not is_directory(entry) or (
+                predicate(entry) and self.random.random() < 0.5
+            ):
                 break
         return path
 
@@ -89,7 +109,9 @@ class TreeEditor:
         return self.choose_entry(lambda entry: entry.is_file(follow_symlinks=False))
 
     def choose_name(self):
-        directory = self.root if self.random.random() < 0.2 else self.choose_entry(is_directory)
+        directory = (
+            self.root if self.random.random() < 0.2 else self.choose_entry(is_directory)
+        )
         return os.path.join(directory, self.random.choice(self.NAMES))
 
     def create_file(self):
@@ -112,7 +134,11 @@ class TreeEditor:
         os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
     def change_attributes(self):
-        path = self.choose_file() if self.random.random() < 0.5 else self.choose_entry(is_directory)
+        path = (
+            self.choose_file()
+            if self.random.random() < 0.5
+            else self.choose_entry(is_directory)
+        )
         if names := os.listxattr(path):
             os.removexattr(path, names[0])
         elif self.random.random() < 0.5:
@@ -135,7 +161,9 @@ class TreeEditor:
         if (path := self.choose_entry()) != self.root:
             is_tree = stat.S_ISDIR(os.lstat(path).st_mode)
             for removed in [*reversed(list_paths(path) if is_tree else []), path]:
-                (os.rmdir if stat.S_ISDIR(os.lstat(removed).st_mode) else os.unlink)(removed)
+                (os.rmdir if stat.S_ISDIR(os.lstat(removed).st_mode) else os.unlink)(
+                    removed
+                )
 
     def make_changes(self, count):
         weights = {
@@ -149,7 +177,9 @@ class TreeEditor:
             self.move_across_border: 1,
             self.remove_entry: 1,
         }
-        for change in self.random.choices(list(weights), list(weights.values()), k=count):
+        for change in self.random.choices(
+            list(weights), list(weights.values()), k=count
+        ):
             try:
                 change()
             except OSError as error:
@@ -162,7 +192,9 @@ def is_directory(entry):
 
 
 def read_trailer(path):
-    return json.loads(path.read_bytes()[-TRAILER_SIZE - len(END_MARKER) : -UNHASHED_SIZE])
+    return json.loads(
+        path.read_bytes()[-TRAILER_SIZE - len(END_MARKER) : -UNHASHED_SIZE]
+    )
 
 
 def make_member(name, member_type=tarfile.REGTYPE, link_name=""):
@@ -179,7 +211,9 @@ def encode_archive(members, operations=b"", **trailer_fields):
             archive.addfile(member)
     trailer = {
         "diskbound_backup_version": 1,
-        **dict.fromkeys(["base_id", "plan_hash", "end_member_count", "end_operation_bytes"], 0),
+        **dict.fromkeys(
+            ["base_id", "plan_hash", "end_member_count", "end_operation_bytes"], 0
+        ),
         **dict.fromkeys(["base_name", "previous_checksum"], ""),
         **dict.fromkeys(["members_size", "operations_offset"], output.tell()),
         "snapshot_id": 1,
@@ -191,4 +225,9 @@ def encode_archive(members, operations=b"", **trailer_fields):
     }
     text = json.dumps(trailer, indent=2).ljust(TRAILER_SIZE - 66) + "\n"
     hashed = output.getvalue() + operations + text.encode()
-    return hashed + hashlib.blake2b(hashed, digest_size=32).hexdigest().encode() + b"\n" + END_MARKER
+    return (
+        hashed
+        + hashlib.blake2b(hashed, digest_size=32).hexdigest().encode()
+        + b"\n"
+        + END_MARKER
+    )

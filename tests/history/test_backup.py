@@ -43,13 +43,17 @@ def get_change_path(change, key="path"):
 
 
 def list_snapshots(directory):
-    return {item["name"]: item for item in run_json_command("snapshot", "list", directory)}
+    return {
+        item["name"]: item for item in run_json_command("snapshot", "list", directory)
+    }
 
 
 def apply_changes(changes, old_tree, new_tree):
     """Returns `old_tree` after `changes`, which take added and modified entries from `new_tree`."""
     paths_by_kind = {
-        kind: {get_change_path(change) for change in changes if change["change"] == kind}
+        kind: {
+            get_change_path(change) for change in changes if change["change"] == kind
+        }
         for kind in ("added", "modified", "removed")
     }
     renames = {
@@ -63,13 +67,20 @@ def apply_changes(changes, old_tree, new_tree):
             return renames.get(path, path)
         return os.path.join(get_new_path(os.path.dirname(path)), os.path.basename(path))
 
-    kept = [(get_new_path(path), entry) for path, entry in old_tree.items() if path not in paths_by_kind["removed"]]
+    kept = [
+        (get_new_path(path), entry)
+        for path, entry in old_tree.items()
+        if path not in paths_by_kind["removed"]
+    ]
     tree = dict(kept)
     assert len(tree) == len(kept), "two entries have one path"
     assert paths_by_kind["removed"] <= old_tree.keys()
     assert paths_by_kind["modified"] <= tree.keys()
     assert not paths_by_kind["added"] & tree.keys()
-    return tree | {path: new_tree[path] for path in paths_by_kind["added"] | paths_by_kind["modified"]}
+    return tree | {
+        path: new_tree[path]
+        for path in paths_by_kind["added"] | paths_by_kind["modified"]
+    }
 
 
 def remove_field(tree, key):
@@ -78,15 +89,25 @@ def remove_field(tree, key):
 
 def encode_acl(user_id):
     undefined = 0xFFFFFFFF
-    entries = [(1, 7, undefined), (2, 5, user_id), (4, 5, undefined), (16, 5, undefined), (32, 0, undefined)]
-    return struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+    entries = [
+        (1, 7, undefined),
+        (2, 5, user_id),
+        (4, 5, undefined),
+        (16, 5, undefined),
+        (32, 0, undefined),
+    ]
+    return struct.pack("<I", 2) + b"".join(
+        struct.pack("<HHI", *entry) for entry in entries
+    )
 
 
 class BackupTestCase(ClusterTestCase):
     maxDiff = 4000
 
     def setUp(self):
-        self.first, self.second = self.start_nodes(lease_period=20, options=["--memory", "--size=8G"])
+        self.first, self.second = self.start_nodes(
+            lease_period=20, options=["--memory", "--size=8G"]
+        )
         self.output = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
         # Each is changed through one node, and read through the other.
         self.source, self.target = self.first / "source", self.second / "target"
@@ -100,7 +121,9 @@ class BackupTestCase(ClusterTestCase):
         """Returns the paths of the archives."""
         arguments = [*(["-i", f"@{base}"] if base else []), *arguments]
         source = f"{self.second}/source@{name}"
-        self.process = run_command("send", source, "--output", self.output / name, *arguments, **options)
+        self.process = run_command(
+            "send", source, "--output", self.output / name, *arguments, **options
+        )
         return sorted(self.output.glob(f"{name}.*"))
 
     def back_up(self, name, base=None, *arguments):
@@ -108,13 +131,17 @@ class BackupTestCase(ClusterTestCase):
         self.create_snapshot(name)
         archives = self.send(name, base, *arguments)
         run_command("receive", self.target, *archives)
-        self.assertEqual(describe_tree(self.first / "target"), describe_tree(self.source))
+        self.assertEqual(
+            describe_tree(self.first / "target"), describe_tree(self.source)
+        )
         return archives
 
     def assert_refused(self, archives, pattern, target=None):
         """Both forms of `receive` must fail with `pattern`."""
         for options in [], ["--verify-only"]:
-            process = run_command("receive", *options, target or self.target, *archives, exit_code=1)
+            process = run_command(
+                "receive", *options, target or self.target, *archives, exit_code=1
+            )
             self.assertRegex(process.stderr.decode(), pattern)
 
 
@@ -125,7 +152,10 @@ class ContentsTest(BackupTestCase):
         for name in [*UNUSUAL_NAMES, b"\xed\xa0\x80\xed\xb0\x80"]:
             write_file(os.path.join(directory, name), name)
             os.symlink(name, os.path.join(directory, b"s" + name[:254]))
-            os.link(os.path.join(directory, name), os.path.join(directory, b"t" + name[:254]))
+            os.link(
+                os.path.join(directory, name),
+                os.path.join(directory, b"t" + name[:254]),
+            )
         generator = random.Random(1)
         for size in 0, 1, 4096, 700_000, 4 << 20, (9 << 20) + 1:
             write_file(self.source / f"size-{size}", generator.randbytes(size))
@@ -143,7 +173,9 @@ class ContentsTest(BackupTestCase):
         os.mknod(self.source / "character", stat.S_IFCHR | 0o600, os.makedev(1, 3))
         os.mknod(self.source / "block", stat.S_IFBLK | 0o640, os.makedev(259, 300_000))
         os.link(self.source / "fifo", self.source / "names/fifo")
-        for index, name in enumerate(["size-0", "size-1", "size-700000", "small", "fifo", "names", "."]):
+        for index, name in enumerate(
+            ["size-0", "size-1", "size-700000", "small", "fifo", "names", "."]
+        ):
             os.chown(self.source / name, 4_000_000_000 + index, index)
             os.chmod(self.source / name, 0o7751)
             os.utime(self.source / name, ns=(index, 9_000_000_000_123_456_789 - index))
@@ -161,7 +193,14 @@ class ContentsTest(BackupTestCase):
         archives = self.back_up("full")
         os.mkdir(extracted := self.first / "extracted")
         subprocess.run(
-            ["tar", "-xf", *archives, "--xattrs", "--xattrs-include=*", "--warning=none"],
+            [
+                "tar",
+                "-xf",
+                *archives,
+                "--xattrs",
+                "--xattrs-include=*",
+                "--warning=none",
+            ],
             cwd=extracted,
             check=True,
         )
@@ -169,7 +208,9 @@ class ContentsTest(BackupTestCase):
         self.assertEqual(os.stat(self.target / "size-1").st_atime_ns, 1)
         self.assertEqual(stat.S_IMODE(archives[0].stat().st_mode), 0o600)
         # GNU tar would not restore these exactly.
-        os.setxattr(self.source / "size-1", b"user.%41 =\xff".ljust(255, b"x"), b"value")
+        os.setxattr(
+            self.source / "size-1", b"user.%41 =\xff".ljust(255, b"x"), b"value"
+        )
         os.utime(self.source / "size-0", ns=(-1, -1_250_000_000))
         os.removexattr(self.source / "names", "user.binary")
         os.removexattr(self.source, "trusted.empty")
@@ -188,8 +229,25 @@ class ContentsTest(BackupTestCase):
         subprocess.run(["bash", "-c", command], cwd=self.source, check=True)
         self.create_snapshot("deep")
         run_command("receive", self.target, *self.send("deep", "empty"))
-        find_files = ["find", "-type", "f", "-execdir", "cat", "{}", ";", "-o", "-type", "s", "-print"]
-        self.assertEqual(subprocess.check_output(find_files, cwd=self.target, env={"PATH": os.defpath}), b"data\n")
+        find_files = [
+            "find",
+            "-type",
+            "f",
+            "-execdir",
+            "cat",
+            "{}",
+            ";",
+            "-o",
+            "-type",
+            "s",
+            "-print",
+        ]
+        self.assertEqual(
+            subprocess.check_output(
+                find_files, cwd=self.target, env={"PATH": os.defpath}
+            ),
+            b"data\n",
+        )
         run_command("project", "create", self.source / "nested")
         os.unlink(self.source / "socket")
         os.rename(self.source / ("d" * 250), self.source / "moved")
@@ -216,9 +274,14 @@ class ContentsTest(BackupTestCase):
         (archive,) = self.back_up("2", "1")
         self.assertEqual(self.process.stderr, b"")
         with tarfile.open(archive) as contents:
-            self.assertEqual(contents.getnames(), [".", "./d", "./e", "./new", "./new/inner", "./new/tab\t"])
+            self.assertEqual(
+                contents.getnames(),
+                [".", "./d", "./e", "./new", "./new/inner", "./new/tab\t"],
+            )
         self.assertEqual(
-            run_command("snapshot", "diff", f"{self.source}/@1", "@2").stdout.decode().split("\n"),
+            run_command("snapshot", "diff", f"{self.source}/@1", "@2")
+            .stdout.decode()
+            .split("\n"),
             [
                 *("M\t./", "R\tc\tb", "R\tb\tc", "M\td", "M\te", "+\tnew/"),
                 *("R\told/inner/\tnew/inner/", "+\tnew/tab\\x09", "-\told/", ""),
@@ -235,19 +298,36 @@ class ContentsTest(BackupTestCase):
         for directory in self.source, self.target:
             snapshots = list_snapshots(directory)
             self.assertEqual([*snapshots], ["1", "2", "3", "4"])
-            self.assertEqual([name for name in snapshots if snapshots[name]["is_send_base"]], ["4"])
+            self.assertEqual(
+                [name for name in snapshots if snapshots[name]["is_send_base"]], ["4"]
+            )
 
     def test_other_user_needs_the_permissions_of_ordinary_calls(self):
         os.makedirs(self.source / "read-only/moved")
         write_file(self.source / "read-only/file", b"1")
         os.mkdir(self.target)
         run_command("project", "create", self.target)
-        subprocess.run(["chown", "-R", f"{OTHER_USER_ID}:{OTHER_USER_ID}", self.source, self.target, self.output], check=True)
+        subprocess.run(
+            [
+                "chown",
+                "-R",
+                f"{OTHER_USER_ID}:{OTHER_USER_ID}",
+                self.source,
+                self.target,
+                self.output,
+            ],
+            check=True,
+        )
         subprocess.run(["chmod", "-R", "a-w", self.source], check=True)
         os.chmod(self.cluster.directory, 0o711)
         for name, base in ("1", None), ("2", "1"):
             self.create_snapshot(name)
-            run_command("receive", self.target, *self.send(name, base, user=OTHER_USER_ID), user=OTHER_USER_ID)
+            run_command(
+                "receive",
+                self.target,
+                *self.send(name, base, user=OTHER_USER_ID),
+                user=OTHER_USER_ID,
+            )
             self.assertEqual(describe_tree(self.target), describe_tree(self.source))
             if not base:
                 os.rename(self.source / "read-only/moved", self.source / "moved")
@@ -256,16 +336,30 @@ class ContentsTest(BackupTestCase):
         os.chmod(self.source / "secret", 0o600)
         self.create_snapshot("3")
         self.send("3", "2", user=OTHER_USER_ID, exit_code=1)
-        self.assertIn(b'secret": cannot open it: Permission denied', self.process.stderr)
-        self.assertNotIn(b"secret data", (self.output / "3.000001.tar.partial").read_bytes())
+        self.assertIn(
+            b'secret": cannot open it: Permission denied', self.process.stderr
+        )
+        self.assertNotIn(
+            b"secret data", (self.output / "3.000001.tar.partial").read_bytes()
+        )
         os.mkdir(self.source / "private", 0o700)
         self.create_snapshot("4")
-        process = run_command("snapshot", "diff", f"{self.source}@3", "@4", user=OTHER_USER_ID, exit_code=1)
+        process = run_command(
+            "snapshot",
+            "diff",
+            f"{self.source}@3",
+            "@4",
+            user=OTHER_USER_ID,
+            exit_code=1,
+        )
         self.assertRegex(process.stderr, b"private.*Permission denied")
         # Root's files become the caller's only on request.
         os.chown(*self.send("4", "2"), OTHER_USER_ID, -1)
         arguments = ["receive", self.target, self.output / "4.000001.tar"]
-        self.assertIn(b"--no-owner", run_command(*arguments, user=OTHER_USER_ID, exit_code=1).stderr)
+        self.assertIn(
+            b"--no-owner",
+            run_command(*arguments, user=OTHER_USER_ID, exit_code=1).stderr,
+        )
         run_command(*arguments, "--no-owner", user=OTHER_USER_ID)
         self.assertEqual((self.target / "secret").read_bytes(), b"secret data")
 
@@ -281,7 +375,10 @@ class RandomChangesTest(BackupTestCase):
         """BACKUP_SEED and BACKUP_ROUNDS select another run."""
         generator = random.Random(int(os.environ.get("BACKUP_SEED", "1")))
         os.mkdir(self.first / "outside")
-        editors = [TreeEditor(mount / "source", mount / "outside", generator, creates_links) for mount in (self.first, self.second)]
+        editors = [
+            TreeEditor(mount / "source", mount / "outside", generator, creates_links)
+            for mount in (self.first, self.second)
+        ]
         editors[0].make_changes(60)
         self.back_up("0")
         trees = [describe_tree(self.source)]
@@ -297,10 +394,16 @@ class RandomChangesTest(BackupTestCase):
                 run_command("snapshot", "delete", f"{self.source}@between-{number}")
             other = generator.randrange(number)
             for old, new in (other, number), (number, other):
-                changes = run_json_command("snapshot", "diff", f"{self.source}@{old}", f"@{new}")
-                old_tree, new_tree = (remove_field(trees[index], "links") for index in (old, new))
+                changes = run_json_command(
+                    "snapshot", "diff", f"{self.source}@{old}", f"@{new}"
+                )
+                old_tree, new_tree = (
+                    remove_field(trees[index], "links") for index in (old, new)
+                )
                 self.assertEqual(apply_changes(changes, old_tree, new_tree), new_tree)
-        lines = run_command("snapshot", "diff", f"{self.source}@{old}", f"@{new}").stdout.split(b"\n")[:-1]
+        lines = run_command(
+            "snapshot", "diff", f"{self.source}@{old}", f"@{new}"
+        ).stdout.split(b"\n")[:-1]
         paths = [unescape_path(line.split(b"\t")[-1]).rstrip(b"/") for line in lines]
         self.assertEqual(paths, list(map(get_change_path, changes)))
 
@@ -333,14 +436,27 @@ class RefusalTest(BackupTestCase):
         self.assert_refused([*last, *parts], "expected one whose base is")
         self.assert_refused(last, 'has not received its base "next"')
         self.assert_refused(parts, "has not received its base", self.second / "missing")
-        self.assert_refused(full, "needs a new or empty directory", self.second / "source/a")
-        subprocess.run(["tar", "-cf", self.output / "plain", "-C", self.source, "."], check=True)
+        self.assert_refused(
+            full, "needs a new or empty directory", self.second / "source/a"
+        )
+        subprocess.run(
+            ["tar", "-cf", self.output / "plain", "-C", self.source, "."], check=True
+        )
         self.assert_refused([self.output / "plain"], "not from diskbound send")
         self.assert_refused([self.output], "not a regular file")
         intact = parts[-1].read_bytes()
         trailer_offset = len(intact) - TRAILER_SIZE - len(END_MARKER)
         operations_offset = read_trailer(parts[-1])["operations_offset"]
-        for offset in 0, 2000, 9000, operations_offset, trailer_offset + 60, -2000, -1030, -1:
+        for offset in (
+            0,
+            2000,
+            9000,
+            operations_offset,
+            trailer_offset + 60,
+            -2000,
+            -1030,
+            -1,
+        ):
             damaged = bytearray(intact)
             damaged[offset] ^= 1
             parts[-1].write_bytes(damaged)
@@ -350,18 +466,27 @@ class RefusalTest(BackupTestCase):
             self.assert_refused(parts, "truncated")
         parts[-1].write_bytes(intact)
         run_command("receive", "--verify-only", self.target, *parts, *last)
-        self.assertEqual((describe_tree(self.target), list_snapshots(self.target)), state)
+        self.assertEqual(
+            (describe_tree(self.target), list_snapshots(self.target)), state
+        )
         self.assertFalse(os.path.exists(self.second / "missing"))
 
         results = run_json_command("receive", f"{self.target}/", *full, *parts, *last)
-        self.assertEqual([item["outcome"] for item in results], ["already received", "received", "received"])
+        self.assertEqual(
+            [item["outcome"] for item in results],
+            ["already received", "received", "received"],
+        )
         self.assertEqual(describe_tree(self.target), describe_tree(self.source))
         write_at(self.target / "a/b/1", 0, b"local")
         self.create_snapshot("refused")
-        process = run_command("receive", self.target, *self.send("refused", "last"), exit_code=1)
+        process = run_command(
+            "receive", self.target, *self.send("refused", "last"), exit_code=1
+        )
         self.assertIn(b'a/b/1" has changed since the base "last"', process.stderr)
         self.assertEqual([*list_snapshots(self.target)], ["full", "next", "last"])
-        process = run_command("send", f"{self.source}@last", "--output", self.output / "full", exit_code=1)
+        process = run_command(
+            "send", f"{self.source}@last", "--output", self.output / "full", exit_code=1
+        )
         self.assertIn(b"is from another backup", process.stderr)
 
     def test_no_archive_writes_outside_its_target(self):
@@ -390,7 +515,10 @@ class RefusalTest(BackupTestCase):
         incremental = self.output / "incremental"
         for index, (members, operations) in enumerate(
             [
-                ([make_member("./link", tarfile.DIRTYPE), make_member("./link/new")], b""),
+                (
+                    [make_member("./link", tarfile.DIRTYPE), make_member("./link/new")],
+                    b"",
+                ),
                 ([make_member("./hard", tarfile.LNKTYPE, "./link/file")], b""),
                 ([], b"unlink 0 ./link/file\0"),
                 ([], b"detach 1 ./link/file\0"),
@@ -399,7 +527,9 @@ class RefusalTest(BackupTestCase):
         ):
             fields = {"base_id": 1, "snapshot_id": 2, "snapshot_name": "second"}
             incremental.write_bytes(encode_archive(members, operations, **fields))
-            process = run_command("receive", f"{self.target}{index}", archive, incremental, exit_code=1)
+            process = run_command(
+                "receive", f"{self.target}{index}", archive, incremental, exit_code=1
+            )
             self.assertRegex(process.stderr, b"symbolic links|Not a directory")
         self.assertEqual(describe_tree(outside), state)
         self.assertEqual(os.stat(outside / "file").st_nlink, 1)
@@ -429,7 +559,13 @@ class InterruptionTest(BackupTestCase):
         self.assertEqual(len(archives), 3)
         for path in archives[1:]:
             path.unlink()
-        self.assertEqual([path.read_bytes() for path in self.send("none", "many", "--split-size=64K")], contents)
+        self.assertEqual(
+            [
+                path.read_bytes()
+                for path in self.send("none", "many", "--split-size=64K")
+            ],
+            contents,
+        )
 
     def test_send_continues_within_a_part(self):
         # A checkpoint follows each 256 MiB.
@@ -458,14 +594,23 @@ class InterruptionTest(BackupTestCase):
             archives = self.send(str(number), str(number - 1))
             while not self.receive_with_command_limit(archives, command_count):
                 command_count += 1 + command_count // 3
-            self.assertEqual(describe_tree(self.first / "target"), describe_tree(self.source))
+            self.assertEqual(
+                describe_tree(self.first / "target"), describe_tree(self.source)
+            )
         self.assertEqual([*list_snapshots(self.target)], ["0", "1", "2"])
 
     def receive_with_command_limit(self, archives, command_count):
         """Kills the receive once its node has sent that many CAWs. Returns whether it had ended."""
-        self.cluster.run_fault_command(1, "--hold", "--kind", "caw", "--skip", command_count, "--count", 1)
-        with start_process(BINARY, "receive", self.target, *archives, stdout=subprocess.DEVNULL) as process:
-            wait_until(lambda: process.poll() is not None or self.cluster.list_held_commands(), "a command is held")
+        self.cluster.run_fault_command(
+            1, "--hold", "--kind", "caw", "--skip", command_count, "--count", 1
+        )
+        with start_process(
+            BINARY, "receive", self.target, *archives, stdout=subprocess.DEVNULL
+        ) as process:
+            wait_until(
+                lambda: process.poll() is not None or self.cluster.list_held_commands(),
+                "a command is held",
+            )
             process.kill()
             self.cluster.end_faults()
             self.assertIn(process.wait(), [0, -9])
@@ -477,10 +622,14 @@ class ManualTest(BackupTestCase):
         """Runs the first example under `heading` as if on the `day`th of a month."""
         section = MANUAL.read_text().split(f"\n## {heading}\n")[1]
         script = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
-        script = script.replace("/mnt/imagery", str(mount_point)).replace("/backup", str(self.output))
+        script = script.replace("/mnt/imagery", str(mount_point)).replace(
+            "/backup", str(self.output)
+        )
         script = script.replace("$(date +%F)", f"2027-03-{day:02}")
         path = f"{os.path.dirname(BINARY)}:{os.environ['PATH']}"
-        subprocess.run(["bash", "-euc", script], env={**os.environ, "PATH": path}, check=True)
+        subprocess.run(
+            ["bash", "-euc", script], env={**os.environ, "PATH": path}, check=True
+        )
 
     def test_week_of_backups_accidental_removal_and_new_volume(self):
         os.mkdir(tiles := self.first / "tiles")
@@ -503,7 +652,9 @@ class ManualTest(BackupTestCase):
             restored = cluster.mount_points[0] / "tiles"
             self.assertEqual(describe_tree(restored), describe_tree(tiles))
             self.assertEqual(len(list_snapshots(restored)), 8)
-            self.assertEqual(describe_tree(restored / ".snapshots/2027-03-05/14"), expected)
+            self.assertEqual(
+                describe_tree(restored / ".snapshots/2027-03-05/14"), expected
+            )
             # The nightly backups continue from the restored volume.
             write_file(restored / "new", b"data")
             self.run_section("Nightly backups", cluster.mount_points[0], 9)

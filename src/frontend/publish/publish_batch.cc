@@ -29,8 +29,8 @@ Result<Header> TakeBatchHeader(std::span<const uint8_t>& input) {
 
 Result<NewFile> TakeBatchFile(std::span<const uint8_t>& input) {
   ASSIGN_OR_RETURN(const FileHeader header, TakeBatchHeader<FileHeader>(input));
-  if ((header.flags & ~(publish_protocol::kReplaceFlag | publish_protocol::kAttributesFlag)) != 0 || (header.mode & ~ALLPERMS) != 0 ||
-      header.path_size >= PATH_MAX) {
+  if ((header.flags & ~(publish_protocol::kReplaceFlag | publish_protocol::kAttributesFlag)) != 0 ||
+      (header.mode & ~ALLPERMS) != 0 || header.path_size >= PATH_MAX) {
     return MakeError(EINVAL);
   }
   std::optional<AttributeChanges> attributes;
@@ -51,7 +51,7 @@ Result<NewFile> TakeBatchFile(std::span<const uint8_t>& input) {
                  .data = data,
                  .mode = header.mode,
                  .replaces = (header.flags & publish_protocol::kReplaceFlag) != 0,
- .attributes = std::move(attributes)};
+                 .attributes = std::move(attributes)};
 }
 
 }  // namespace

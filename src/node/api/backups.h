@@ -19,8 +19,8 @@ class Backups {
 
   // Takes a time in proportion to the records that have changed, and only its single steps have a
   // timeout. Only root gets hints with names, since others may be unable to list those.
-  Task<Result<backup_protocol::ChangeHints>> ListChangeHints(const Credentials& caller, InodeId root,
-                                                             backup_protocol::ChangeRequest request);
+  Task<Result<backup_protocol::ChangeHints>> ListChangeHints(
+      const Credentials& caller, InodeId root, backup_protocol::ChangeRequest request);
 
  private:
   Node& node_;

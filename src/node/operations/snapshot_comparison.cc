@@ -40,17 +40,20 @@ Task<Status> CheckChangesAreListed(Node& /*node*/, Session& session, uint32_t ol
                       co_await session.GetRunner().GetEpochGate().ReadRecord());
   co_return record.last_unlisted_epoch <= old_epoch
       ? Status()
-      : MakeError(ENOENT, "a removal on a full volume or a repair has made changes without a record");
+      : MakeError(ENOENT,
+                  "a removal on a full volume or a repair has made changes without a record");
 }
 
 Task<Status> AddOrphanCopies(Node& node, Session& /*session*/, const HintSearchPointer& search,
                              const std::vector<InodeBlock>& orphans, bool are_retained) {
-  co_return co_await ForEachConcurrently(orphans, orphans.size(), [&](InodeBlock orphan) -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const std::optional<RecordCopy> copy,
-                        co_await ReadChangedCopy(node.reader, orphan, are_retained,
-                                                 search->old_snapshot, search->new_snapshot.epoch));
-    co_return copy ? co_await search->finder.AddCopy(*copy) : Status();
-  });
+  co_return co_await ForEachConcurrently(
+      orphans, orphans.size(), [&](InodeBlock orphan) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(
+            const std::optional<RecordCopy> copy,
+            co_await ReadChangedCopy(node.reader, orphan, are_retained, search->old_snapshot,
+                                     search->new_snapshot.epoch));
+        co_return copy ? co_await search->finder.AddCopy(*copy) : Status();
+      });
 }
 
 Task<Status> SearchUnretainedOrphans(Node& node, HintSearchPointer search) {

@@ -38,7 +38,8 @@ void ChangeHintFinder::AddName(DirectoryHints& hints, std::string name) {
 }
 
 Task<Result<std::optional<Inode>>> ChangeHintFinder::ReadOldDirectory(InodeId id) {
-  const Result<Inode> inode = co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), old_epoch_);
+  const Result<Inode> inode =
+      co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), old_epoch_);
   const Result<Inode> any_version =
       HasErrorCode(inode, ESTALE) ? co_await reader_.ReadValue<Inode>(id.GetAddress()) : inode;
   if (any_version && any_version->birth_epoch > old_epoch_) {
@@ -63,7 +64,9 @@ Task<Status> ChangeHintFinder::ReadEntriesBelow(RecordAddress address, uint32_t 
   for (size_t index = 0; index < kSectorsPerBlock; ++index) {
     if (file == nullptr || depth >= kMaxHashedDepth ||
         ((interior->hash_input == HashInput::kStem ? file->stem_hash : file->name_hash) >>
-         (3 * depth)) % kSectorsPerBlock == index) {
+         (3 * depth)) %
+                kSectorsPerBlock ==
+            index) {
       children.push_back(interior->children.GetAddress(index));
     }
   }
@@ -106,10 +109,16 @@ Task<Status> ChangeHintFinder::AddBucketCopy(const RecordCopy& copy) {
 Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
   if (!inode.identifies_entry || inode.link_count != 1) {
     // The leaves show a change of its links, and its removal.
-    const Result<Inode> current = co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), new_epoch_);
+    const Result<Inode> current =
+        co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), new_epoch_);
     const uint64_t key = reader_.GetVolume().GetSuperblock().volume_key;
-    const bool is_unchanged = current && ComputeFingerprint(*current, key) == ComputeFingerprint(inode, key);
-    co_return is_unchanged || HasErrorCode(current, ESTALE) ? Status() : MakeError(ENOENT, "inode {} has changed, and has several links or is from before format 3", id.block);
+    const bool is_unchanged =
+        current && ComputeFingerprint(*current, key) == ComputeFingerprint(inode, key);
+    co_return is_unchanged || HasErrorCode(current, ESTALE)
+        ? Status()
+        : MakeError(ENOENT,
+                    "inode {} has changed, and has several links or is from before format 3",
+                    id.block);
   }
   CO_ASSIGN_OR_RETURN(DirectoryHints* const hints, GetHints(inode.parent));
   if (hints->has_all_names) {
@@ -185,8 +194,8 @@ Task<Status> ChangeHintFinder::AddSubdirectoryNames(InodeId parent,
 
 bool ChangeHintFinder::IsInProject(InodeId directory) const {
   // Damage can form a cycle.
-  for (size_t count = 0; count < directories_.size() && directory != root_ && directory != InodeId();
-       ++count) {
+  for (size_t count = 0;
+       count < directories_.size() && directory != root_ && directory != InodeId(); ++count) {
     directory = directories_.at(directory).parent;
   }
   return directory != InodeId();

@@ -10,9 +10,9 @@
 
 namespace diskbound {
 
-// Takes and returns live ids. Finds paths in the older snapshot. That lacks a copied record only if it
-// has moved into the project later, and then the comparison finds it as added.
-// The result counts only if both snapshots still exist afterwards.
+// Takes and returns live ids. Finds paths in the older snapshot. That lacks a copied record only if
+// it has moved into the project later, and then the comparison finds it as added. The result counts
+// only if both snapshots still exist afterwards.
 class ChangeHintFinder {
  public:
   // The names take at most 40 MB. Beyond them, a hint covers its whole directory.
@@ -22,8 +22,9 @@ class ChangeHintFinder {
   ChangeHintFinder(RecordReader& reader, InodeId root, uint32_t old_epoch, uint32_t new_epoch)
       : reader_(reader), root_(root), old_epoch_(old_epoch), new_epoch_(new_epoch) {}
 
-  // For each copy that holds its record's value in the older snapshot, and has died before the newer
-  // one. May be repeated, and run concurrently. An error says that the hints would be incomplete.
+  // For each copy that holds its record's value in the older snapshot, and has died before the
+  // newer one. May be repeated, and run concurrently. An error says that the hints would be
+  // incomplete.
   Task<Status> AddCopy(const RecordCopy& copy);
 
   // Adds the names that lead from the root to the directories with hints, and omits the directories

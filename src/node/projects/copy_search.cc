@@ -49,9 +49,9 @@ Task<Result<std::optional<RecordCopy>>> ReadChangedCopy(RecordReader& reader, In
     co_return tl::unexpected(version.error());
   }
   const std::optional<Inode> inode = version ? DecodeBody<Inode>((*version)->body) : std::nullopt;
-  if (inode && (!inode->is_copy || inode->birth_epoch > old_snapshot.epoch ||
-                (inode->former_project != old_snapshot.project &&
-                 inode->former_project != kAllProjects))) {
+  if (inode &&
+      (!inode->is_copy || inode->birth_epoch > old_snapshot.epoch ||
+       (inode->former_project != old_snapshot.project && inode->former_project != kAllProjects))) {
     co_return std::nullopt;
   }
   // A copy whose inode is damaged still counts.

@@ -7,13 +7,13 @@
 
 namespace diskbound {
 
-// Returns the orphans of all allocation logs and queues. An orphan moves only from a log to a queue,
-// and from there to a retention list, so one that this omits is in a list on return. Fails if a
-// record is damaged.
+// Returns the orphans of all allocation logs and queues. An orphan moves only from a log to a
+// queue, and from there to a retention list, so one that this omits is in a list on return. Fails
+// if a record is damaged.
 Task<Result<std::vector<InodeBlock>>> ReadUnretainedOrphans(TransactionRunner& runner);
 
-// Returns the copy in the block of `orphan` if that holds a value of `old_snapshot` that has changed
-// by `new_epoch`. Unless `is_retained`, the block may have been freed.
+// Returns the copy in the block of `orphan` if that holds a value of `old_snapshot` that has
+// changed by `new_epoch`. Unless `is_retained`, the block may have been freed.
 Task<Result<std::optional<RecordCopy>>> ReadChangedCopy(RecordReader& reader, InodeBlock orphan,
                                                         bool is_retained,
                                                         const SnapshotEntry& old_snapshot,

@@ -67,7 +67,8 @@ class SnapshotTree {
   Task<Result<Inode>> ReadVersion(Pass& pass, InodeId id, bool reads_times);
   Task<Status> CheckContainsEntries(Pass& pass, InodeId directory);
   Task<Result<InodeId>> SearchTrie(Pass& pass, InodeId directory, std::string_view name);
-  // Sets the `live_id` of the elements of `found` at `indexes`, whose `names` belong below `address`.
+  // Sets the `live_id` of the elements of `found` at `indexes`, whose `names` belong below
+  // `address`.
   Task<Status> SearchSubtrie(Pass& pass, RecordAddress address, size_t depth,
                              std::span<const std::string> names, std::vector<size_t> indexes,
                              std::span<NamedInode> found);

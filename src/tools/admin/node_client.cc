@@ -65,8 +65,9 @@ Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operat
   if (HasErrorCode(result, ENOTTY)) {
     return MakeForeignMountError(path);
   }
-  return result ? std::move(result)
-                : MakeError(result.error().code, "{}: {}", QuoteText(path), result.error().ToString());
+  return result
+             ? std::move(result)
+             : MakeError(result.error().code, "{}: {}", QuoteText(path), result.error().ToString());
 }
 
 }  // namespace diskbound

@@ -20,8 +20,9 @@ Status ReadPartWithVisitor(const PartReader& part, const Visitor& visit, const a
 Status BackupArchives::AddPart(std::unique_ptr<PartReader> part) {
   const Trailer& trailer = part->GetTrailer();
   if (!parts_.empty() && trailer.backup != GetIdentity()) {
-    return MakeError(EBADMSG, "it belongs to another backup; expected part {} of the backup of the snapshot {}",
-                     parts_.size() + 1, QuoteText(GetIdentity().snapshot.name));
+    return MakeError(
+        EBADMSG, "it belongs to another backup; expected part {} of the backup of the snapshot {}",
+        parts_.size() + 1, QuoteText(GetIdentity().snapshot.name));
   }
   if (trailer.part_number != parts_.size() + 1) {
     return MakeError(EBADMSG, "it is part {} of the backup of the snapshot {}; expected part {}",
@@ -54,13 +55,12 @@ Result<std::vector<BackupArchives>> BackupArchives::OpenChain(
     if (chain.empty() || chain.back().CheckComplete()) {
       const BackupIdentity& identity = part->GetTrailer().backup;
       if (!chain.empty() && identity.base.id != chain.back().GetIdentity().snapshot.id) {
-        return MakeError(EBADMSG,
-                         "{}: it is from {} of the snapshot {}; expected one whose base is the preceding "
-                         "backup's {}",
-                         QuoteText(path),
-                         identity.base.id == 0 ? "a full backup" : "an incremental backup",
-                         QuoteText(identity.snapshot.name),
-                         QuoteText(chain.back().GetIdentity().snapshot.name));
+        return MakeError(
+            EBADMSG,
+            "{}: it is from {} of the snapshot {}; expected one whose base is the preceding "
+            "backup's {}",
+            QuoteText(path), identity.base.id == 0 ? "a full backup" : "an incremental backup",
+            QuoteText(identity.snapshot.name), QuoteText(chain.back().GetIdentity().snapshot.name));
       }
       chain.emplace_back();
     }

@@ -77,9 +77,10 @@ Status BackupOutput::Open(const BackupIdentity& backup) {
     AdvanceToNextPart((*part)->GetSize());
   }
   const std::string path = prefix_ + ".state";
-  ASSIGN_OR_RETURN(OwnedDescriptor state,
-                   AddPathToError(path, OpenDescriptor(AT_FDCWD, path, O_RDWR | O_CREAT | O_NOFOLLOW,
-                                                       "create it", S_IRUSR | S_IWUSR)));
+  ASSIGN_OR_RETURN(
+      OwnedDescriptor state,
+      AddPathToError(path, OpenDescriptor(AT_FDCWD, path, O_RDWR | O_CREAT | O_NOFOLLOW,
+                                          "create it", S_IRUSR | S_IWUSR)));
   if (flock(state.Get(), LOCK_EX | LOCK_NB) < 0) {
     return errno == EWOULDBLOCK ? MakeError(EBUSY, "another send writes to {}", QuoteText(prefix_))
                                 : MakeSystemError("cannot lock", QuoteText(path));
@@ -105,10 +106,11 @@ Status BackupOutput::OpenPart() {
     return MakeError(EFBIG, "the backup needs over {} parts; raise --split-size", kMaxPartNumber);
   }
   // It has files that others may not read.
-  ASSIGN_OR_RETURN(OwnedDescriptor file,
-                   AddPathToError(GetPartialPath(), OpenDescriptor(AT_FDCWD, GetPartialPath(),
-                                                                   O_RDWR | O_CREAT | O_NOFOLLOW,
-                                                                   "create it", S_IRUSR | S_IWUSR)));
+  ASSIGN_OR_RETURN(
+      OwnedDescriptor file,
+      AddPathToError(GetPartialPath(),
+                     OpenDescriptor(AT_FDCWD, GetPartialPath(), O_RDWR | O_CREAT | O_NOFOLLOW,
+                                    "create it", S_IRUSR | S_IWUSR)));
   part_ = std::make_unique<PartWriter>(std::move(file));
   saved_size_ = 0;
   return {};
@@ -219,7 +221,8 @@ Status BackupOutput::Finish(uint64_t size, const OperationSource& visit_operatio
   uint64_t skipped_size = position;
   RETURN_IF_ERROR(visit_operations([&](const TreeOperation& operation) -> Status {
     const std::string encoded = EncodeOperation(operation);
-    std::string_view bytes = std::string_view(encoded).substr(std::min(skipped_size, encoded.size()));
+    std::string_view bytes =
+        std::string_view(encoded).substr(std::min(skipped_size, encoded.size()));
     skipped_size -= encoded.size() - bytes.size();
     while (!bytes.empty()) {
       if (position == part_end) {

@@ -146,7 +146,8 @@ Status ChangeSet::VisitMembers(const std::function<Status(const PlannedMember&)>
     while (!IsWithinDirectory(member.path, directory)) {
       directory = GetParentPath(directory);
     }
-    for (size_t end = 0; (end = member.path.find('/', directory.size() + 1)) != std::string::npos;) {
+    for (size_t end = 0;
+         (end = member.path.find('/', directory.size() + 1)) != std::string::npos;) {
       directory = member.path.substr(0, end);
       RETURN_IF_ERROR(visit({directory, S_IFDIR}));
     }
@@ -186,8 +187,8 @@ Status ChangeSet::VisitOperations(const OperationVisitor& visit) {
       R"(SELECT new_path, number FROM renames JOIN new_names ON new_names.path = new_path
          ORDER BY depth, number)",
       {}, [&](const Database::Row& row) {
-        return visit({kAttach, static_cast<uint64_t>(row.GetInteger(1)),
-                      ConvertKeyToPath(row.GetBytes(0))});
+        return visit(
+            {kAttach, static_cast<uint64_t>(row.GetInteger(1)), ConvertKeyToPath(row.GetBytes(0))});
       });
 }
 

@@ -257,10 +257,10 @@ Result<std::unique_ptr<ChangeSet>> CompareSnapshots(const SnapshotSource* old_sn
                                                     const SnapshotSource& new_snapshot,
                                                     const BackupCallbacks& callbacks) {
   const auto compare = [&](const HintTable* hints) -> Result<std::unique_ptr<ChangeSet>> {
-    ASSIGN_OR_RETURN(std::unique_ptr<ChangeSet> changes,
-                     ChangeSet::Create(old_snapshot != nullptr
-                                           ? std::optional(old_snapshot->GetEpoch())
-                                           : std::nullopt));
+    ASSIGN_OR_RETURN(
+        std::unique_ptr<ChangeSet> changes,
+        ChangeSet::Create(old_snapshot != nullptr ? std::optional(old_snapshot->GetEpoch())
+                                                  : std::nullopt));
     RETURN_IF_ERROR(TreeComparison(old_snapshot, new_snapshot, hints, *changes).Run(callbacks));
     return changes;
   };

@@ -46,9 +46,10 @@ std::string EncodePublishBatch(const std::vector<const BufferedMember*>& files) 
                                 .data_size = static_cast<uint32_t>(file->data.size()),
                                 .mode = status.st_mode & ALLPERMS,
                                 .flags = protocol::kReplaceFlag | protocol::kAttributesFlag});
-    append(protocol::FileAttributes{
-        has_owner ? status.st_uid : UINT32_MAX, has_owner ? status.st_gid : UINT32_MAX,
-        ConvertToNanoseconds(status.st_atim).value(), ConvertToNanoseconds(status.st_mtim).value()});
+    append(protocol::FileAttributes{has_owner ? status.st_uid : UINT32_MAX,
+                                    has_owner ? status.st_gid : UINT32_MAX,
+                                    ConvertToNanoseconds(status.st_atim).value(),
+                                    ConvertToNanoseconds(status.st_mtim).value()});
     batch += name;
     batch += file->data;
   }
@@ -115,12 +116,12 @@ Status PublishMembers(const OwnedDescriptor& directory,
 Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& directory,
                       const Member& member) {
   const std::string name = GetLastName(member.path);
-  const Status status =
-      OpenBeneath(root, member.hard_link_source, O_PATH | O_NOFOLLOW)
-          .and_then([&](const OwnedDescriptor& source) {
-            return ReplaceEntryName(directory, name,
-                                    [&] { return AddLink(source, directory.Get(), name); });
-          });
+  const Status status = OpenBeneath(root, member.hard_link_source, O_PATH | O_NOFOLLOW)
+                            .and_then([&](const OwnedDescriptor& source) {
+                              return ReplaceEntryName(directory, name, [&] {
+                                return AddLink(source, directory.Get(), name);
+                              });
+                            });
   return AddPathToError("." + member.path, status);
 }
 

@@ -38,6 +38,7 @@ Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& direct
 Status PrepareExistingDirectory(const OwnedDescriptor& directory);
 
 // Gives `directory` exactly the attributes of `member`. Unless `is_new`, it may have others.
-Status ApplyDirectoryAttributes(const OwnedDescriptor& directory, const Member& member, bool is_new);
+Status ApplyDirectoryAttributes(const OwnedDescriptor& directory, const Member& member,
+                                bool is_new);
 
 }  // namespace diskbound

@@ -36,7 +36,8 @@ Status PartReader::ReadChunk(const OwnedDescriptor& file, uint64_t index, std::s
   if (index < chunk_hashes_.size()) {
     return hash == chunk_hashes_[index]
                ? Status()
-               : MakeError(EBADMSG, "it has changed since its verification, after offset {}", offset);
+               : MakeError(EBADMSG, "it has changed since its verification, after offset {}",
+                           offset);
   }
   chunk_hashes_.push_back(hash);
   const uint64_t hashed_size = size_ - Trailer::kUnhashedSize;
@@ -93,15 +94,16 @@ Status PartReader::VisitMembers(const MemberVisitor& visit,
 
 Status PartReader::VisitOperationBytes(const std::function<Status(std::string_view)>& visit) {
   const uint64_t begin = trailer_.operations_offset;
-  return ReadRange(begin, begin + trailer_.operations_size, [&](const ReadFunction& read) -> Status {
-    while (true) {
-      ASSIGN_OR_RETURN(const std::string_view bytes, read());
-      if (bytes.empty()) {
-        return {};
-      }
-      RETURN_IF_ERROR(visit(bytes));
-    }
-  });
+  return ReadRange(begin, begin + trailer_.operations_size,
+                   [&](const ReadFunction& read) -> Status {
+                     while (true) {
+                       ASSIGN_OR_RETURN(const std::string_view bytes, read());
+                       if (bytes.empty()) {
+                         return {};
+                       }
+                       RETURN_IF_ERROR(visit(bytes));
+                     }
+                   });
 }
 
 Status PartReader::VerifyChecksum() {

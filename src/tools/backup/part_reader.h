@@ -33,7 +33,8 @@ class PartReader {
   explicit PartReader(std::string path) : path_(std::move(path)) {}
 
   // Calls `consume` with a function that returns the bytes from `begin` to `end` in pieces.
-  Status ReadRange(uint64_t begin, uint64_t end, const std::function<Status(ReadFunction)>& consume);
+  Status ReadRange(uint64_t begin, uint64_t end,
+                   const std::function<Status(ReadFunction)>& consume);
   Status ReadChunk(const OwnedDescriptor& file, uint64_t index, std::string& chunk);
 
   std::string path_;

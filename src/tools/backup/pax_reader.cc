@@ -1,5 +1,5 @@
-#include <absl/strings/escaping.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <archive.h>
 #include <archive_entry.h>
 
@@ -94,9 +94,9 @@ tl::unexpected<Error> PaxReader::MakeReadError() const {
 
 Status PaxReader::CheckOrder(const Member& member) {
   std::string key = ConvertPathToKey(member.path);
-  if (previous_key_ ? key <= *previous_key_ ||
-                          !IsWithinDirectory(directory_, GetParentPath(member.path))
-                    : !key.empty()) {
+  if (previous_key_
+          ? key <= *previous_key_ || !IsWithinDirectory(directory_, GetParentPath(member.path))
+          : !key.empty()) {
     return MakeError(EBADMSG, "its member {} is out of order, or not in one of its directories",
                      QuoteText("." + member.path));
   }

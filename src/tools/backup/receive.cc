@@ -2,8 +2,8 @@
 
 #include "base/units.h"
 #include "tools/admin/text.h"
-#include "tools/backup/member_extractor.h"
 #include "tools/backup/interval_timer.h"
+#include "tools/backup/member_extractor.h"
 #include "tools/backup/receive_target.h"
 #include "tools/backup/tree_operations.h"
 

@@ -95,9 +95,10 @@ Status ReceiveTarget::CheckEmpty(const BackupIdentity& backup) const {
   do {
     ASSIGN_OR_RETURN(name, reader.ReadName());
   } while (name == GetStagingName(backup));
-  return !name ? Status()
-               : MakeError(ENOTEMPTY, "{} contains {}; a full backup needs a new or empty directory",
-                           QuoteText(directory_), QuoteText(*name));
+  return !name
+             ? Status()
+             : MakeError(ENOTEMPTY, "{} contains {}; a full backup needs a new or empty directory",
+                         QuoteText(directory_), QuoteText(*name));
 }
 
 Status ReceiveTarget::CheckNameIsFree(const BackupIdentity& backup) const {
@@ -152,8 +153,8 @@ Status ReceiveTarget::CreateAndLock() {
   if (is_missing) {
     RETURN_IF_ERROR(
         AddPathToError(directory_, CheckCall(mkdir(directory_.c_str(), S_IRWXU), "create it")));
-    ASSIGN_OR_RETURN(root_, OpenDescriptor(AT_FDCWD, directory_, O_RDONLY | O_DIRECTORY | O_NOFOLLOW,
-                                           "open the target"));
+    ASSIGN_OR_RETURN(root_, OpenDescriptor(AT_FDCWD, directory_,
+                                           O_RDONLY | O_DIRECTORY | O_NOFOLLOW, "open the target"));
   }
   if (flock(root_.Get(), LOCK_EX | LOCK_NB) < 0) {
     return MakeError(errno, "another receive has locked {}", QuoteText(directory_));
@@ -198,8 +199,8 @@ Result<ReceiveProgress> ReceiveTarget::Begin(const BackupIdentity& backup,
   if (mkdirat(root_.Get(), name.c_str(), S_IRWXU) < 0 && errno != EEXIST) {
     return MakeSystemError("cannot create a directory in", QuoteText(directory_));
   }
-  ASSIGN_OR_RETURN(staging_, AddPathToError(name, OpenWithinMount(root_.Get(), name,
-                                                                  O_RDONLY | O_DIRECTORY)));
+  ASSIGN_OR_RETURN(
+      staging_, AddPathToError(name, OpenWithinMount(root_.Get(), name, O_RDONLY | O_DIRECTORY)));
   RETURN_IF_ERROR(SaveProgress({}));
   if (const auto marker = CreateSnapshot({directory_, GetMarkerName(backup)}); !marker) {
     // Unless the outcome is unknown, no marker exists.

@@ -5,9 +5,9 @@
 #include "base/units.h"
 #include "tools/admin/text.h"
 #include "tools/backup/backup_output.h"
+#include "tools/backup/interval_timer.h"
 #include "tools/backup/member_loader.h"
 #include "tools/backup/ordered_jobs.h"
-#include "tools/backup/interval_timer.h"
 
 namespace diskbound {
 namespace {
@@ -82,9 +82,8 @@ class MemberSender {
       ASSIGN_OR_RETURN(auto loaded, LoadMembers(snapshot_, {directory}));
       output_.AddAncestor(std::move(loaded.front().member));
     }
-    if (!batch_.empty() &&
-        (names_.IsFull() || batch_bytes_ + member.data_size > kMaxLoadedSize ||
-         GetParentPath(member.path) != GetParentPath(batch_.back().path))) {
+    if (!batch_.empty() && (names_.IsFull() || batch_bytes_ + member.data_size > kMaxLoadedSize ||
+                            GetParentPath(member.path) != GetParentPath(batch_.back().path))) {
       RETURN_IF_ERROR(StartBatch());
     }
     if (member.data_size > kMaxLoadedSize) {
@@ -146,8 +145,9 @@ class MemberSender {
 
   Status BeginMember(const LoadedMember& loaded) {
     if (loaded.is_nested_project) {
-      callbacks_.report_notice(fmt::format("{} is another project; the backup lacks its files",
-                                           QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
+      callbacks_.report_notice(
+          fmt::format("{} is another project; the backup lacks its files",
+                      QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
     }
     ++sent_count_;
     return output_.BeginMember(loaded.member);
@@ -212,8 +212,9 @@ Result<std::optional<SnapshotSource>> OpenSendBase(const SendOptions& options,
 void SetBaseHold(const SnapshotPath& path, bool is_held, const BackupCallbacks& callbacks) {
   const Status status = SetSnapshotHold(path, project_protocol::HoldKind::kSendBase, is_held);
   if (!status) {
-    callbacks.report_notice(fmt::format("cannot {} the snapshot {}: {}", is_held ? "hold" : "release",
-                                        QuoteText(path.name), status.error().ToString()));
+    callbacks.report_notice(fmt::format("cannot {} the snapshot {}: {}",
+                                        is_held ? "hold" : "release", QuoteText(path.name),
+                                        status.error().ToString()));
   }
 }
 

@@ -38,8 +38,8 @@ Result<SnapshotSource> SnapshotSource::Open(const SnapshotPath& path) {
   source.path_ = path;
   source.info_ = *found;
   const std::string contents = path.GetContentsPath();
-  ASSIGN_OR_RETURN(source.root_, AddPathToError(contents, OpenDescriptor(AT_FDCWD, contents,
-                                                                         O_PATH, "open it")));
+  ASSIGN_OR_RETURN(source.root_,
+                   AddPathToError(contents, OpenDescriptor(AT_FDCWD, contents, O_PATH, "open it")));
   // An id can name only one snapshot of a project, but a name can be reused.
   ASSIGN_OR_RETURN(const auto again, GetProject(path.directory, {.includes_snapshots = true}));
   if (std::ranges::count(again.snapshots, found->id, &project_protocol::SnapshotInfo::id) == 0) {

@@ -89,13 +89,12 @@ Result<Trailer> ReadTrailer(const OwnedDescriptor& file, uint64_t file_size) {
                      kBackupVersion);
   }
   Trailer trailer = {.checksum = tail.substr(kTextSize, Trailer::kChecksumSize),
- .text = tail.substr(0, kTextSize)};
+                     .text = tail.substr(0, kTextSize)};
   bool is_valid = tail.ends_with('\n' + std::string(Trailer::kEndMarkerSize, '\0'));
   VisitTrailerFields(trailer, [&](const char* key, auto& field) {
     is_valid &= DecodeTrailerField(object[key], field);
   });
-  if (!is_valid || trailer.backup.snapshot.id == 0 ||
- trailer.operations_offset > file_size ||
+  if (!is_valid || trailer.backup.snapshot.id == 0 || trailer.operations_offset > file_size ||
       trailer.members_size > trailer.operations_offset ||
       trailer.operations_size > file_size - trailer.operations_offset) {
     return MakeError(EBADMSG, "its trailer is damaged");

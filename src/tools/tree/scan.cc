@@ -38,7 +38,8 @@ class Scanner {
       return ScanDirectory(std::move(*directory), path);
     }
     // The name is a mount point, or is no longer a directory.
-    if (const int code = directory.error().code; code != EXDEV && code != ENOTDIR && code != ELOOP) {
+    if (const int code = directory.error().code;
+        code != EXDEV && code != ENOTDIR && code != ELOOP) {
       ReportFailure(path, directory.error());
     }
     return {};

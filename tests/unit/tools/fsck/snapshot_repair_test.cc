@@ -1,6 +1,7 @@
 // Damage of what snapshots own, on mounted nodes and in a repair.
 #include "format/reserved_records.h"
 #include "format/version_records.h"
+#include "node/api/backups.h"
 #include "support/project_fixture.h"
 #include "tools/fsck/repair.h"
 
@@ -152,6 +153,23 @@ TEST_P(SnapshotRepairTest, OrphansOfADamagedListLeaveTheQueue) {
   }
   WaitForReclamation();
   EXPECT_EQ(CheckVolume().orphan_block_count, 0);
+}
+
+TEST_P(SnapshotRepairTest, ChangeHintsAreIncompleteAcrossARepair) {
+  ChangeFiles();
+  const InodeId root = GetId("p");
+  const uint64_t old_id =
+      Run(Projects(first_).ListProjects(root_, root, {true}))->projects[0].snapshots[0].id;
+  UnmountNodes();
+  ZeroSectors(FindUsedHead().sector);
+  RepairAndMount();
+  const auto list_hints = [&](uint64_t first_id, uint64_t second_id) {
+    CHECK(
+        Run(Projects(third_).CreateSnapshot(root_, root, {std::to_string(second_id), second_id})));
+    return Run(Backups(third_).ListChangeHints(root_, root, {first_id, second_id})).value();
+  };
+  EXPECT_NE(list_hints(old_id, 1).failure, "");
+  EXPECT_EQ(list_hints(1, 2).failure, "");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Publish: one transaction per file, which share commits.
+// Publish: one transaction per file or per group of a restore's files, which share commits.
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -51,6 +51,29 @@ Task<Result<Attributes>> PublishLargeFile(Filesystem& filesystem, Node& node,
   co_return attributes.value();
 }
 
+// Returns the longest prefix of `files` that may share a transaction.
+std::span<const NewFile> SelectFileGroup(std::span<const NewFile> files) {
+  // journal/receive-speed.md
+  constexpr size_t kMaxFileCount = 64;
+  constexpr size_t kMaxDataSize = 2 << 20;
+  size_t count = 0;
+  for (size_t size = 0; count < std::min(files.size(), kMaxFileCount); ++count) {
+    size += files[count].data.size();
+    if (!files[count].attributes || !CheckName(files[count].path) || size > kMaxDataSize) {
+      break;
+    }
+  }
+  return files.first(count);
+}
+
+// After a timeout or a fatal signal, no further file of a batch starts.
+template <typename Value>
+Status CheckBatchMayContinue(const Result<Value>& outcome) {
+  return HasErrorCode(outcome, ETIMEDOUT) || HasErrorKind(outcome, ErrorKind::kUnknownOutcome)
+             ? tl::unexpected(outcome.error())
+             : Status();
+}
+
 }  // namespace
 
 Task<std::vector<Result<Attributes>>> Filesystem::Publish(const Credentials& caller,
@@ -71,15 +94,31 @@ Task<std::vector<Result<Attributes>>> Filesystem::Publish(const Credentials& cal
   const WaitTimer timer(node_->volume);
   CallContext context = co_await GetCallContext();
   context.request_timer = &timer;
-  // After a timeout or a fatal signal no further file starts, and each keeps its initial outcome.
+  std::vector<size_t> single_indexes;
+  for (size_t index = 0; index < files.size();) {
+    const std::span<const NewFile> group = SelectFileGroup(files.subspan(index));
+    Result<std::vector<Attributes>> created = MakeError(EINVAL);
+    if (group.size() > 1) {
+      created = co_await RunCall<PublishFileGroup>(*node_, CallType::kDirectoryChange, caller, directory,
+          std::vector(group.begin(), group.end()), owner).WithContext(context);
+    }
+    if (const Status status = CheckBatchMayContinue(created); !status) {
+      std::fill_n(outcomes.begin() + index, group.size(), tl::unexpected(status.error()));
+      co_return outcomes;
+    }
+    for (size_t offset = 0; offset < std::max<size_t>(group.size(), 1); ++offset, ++index) {
+      if (created) {
+        outcomes[index] = (*created)[offset];
+      } else {
+        single_indexes.push_back(index);
+      }
+    }
+  }
+  // A file that does not start keeps its initial outcome.
   std::ignore = co_await ForEachConcurrently(
-      files, Node::kMaxPublicationCount, [&](const NewFile& file) -> Task<Status> {
-        Result<Attributes>& outcome = outcomes[&file - files.data()];
-        outcome = co_await publish(file).WithContext(context);
-        co_return HasErrorCode(outcome, ETIMEDOUT) ||
-                HasErrorKind(outcome, ErrorKind::kUnknownOutcome)
-            ? tl::unexpected(outcome.error())
-            : Status();
+      single_indexes, Node::kMaxPublicationCount, [&](size_t index) -> Task<Status> {
+        outcomes[index] = co_await publish(files[index]).WithContext(context);
+        co_return CheckBatchMayContinue(outcomes[index]);
       });
   co_return outcomes;
 }

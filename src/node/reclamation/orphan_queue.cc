@@ -175,6 +175,9 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   if (count == 0) {
     co_return Status();
   }
+  if (count > Journal::kMaxOrphanCount) {
+    co_return MakeError(E2BIG, "a transaction has {} orphans", count);
+  }
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   const size_t capacity = superblock.orphan_record_count * OrphanQueue::kCapacity;
   for (Backoff backoff(runner_.GetVolume());;) {

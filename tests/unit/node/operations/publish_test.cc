@@ -45,6 +45,57 @@ TEST_P(PublishTest, SmallFileTakesOneTransactionAndOneWrite) {
   EXPECT_EQ(write_count_, 1);
 }
 
+std::vector<NewFile> MakeRestoredFiles(size_t count, const Bytes& data) {
+  std::vector<NewFile> files;
+  for (uint32_t index = 0; index < count; ++index) {
+    files.push_back({std::to_string(index), data, 0600, /*replaces=*/true,
+                     AttributeChanges{.mode = 04751, .uid = index, .modification_time = 7}});
+  }
+  return files;
+}
+
+TEST_P(PublishTest, FilesWithAttributesShareTransactions) {
+  std::vector<NewFile> files = MakeRestoredFiles(200, small_);
+  files.back().data = large_;
+  StartCounting();
+  EXPECT_THAT(Publish(files), testing::Each(0));
+  EXPECT_LT(swap_count_, files.size() / 2);
+  // Existing names are replaced one by one.
+  EXPECT_THAT(Publish(MakeRestoredFiles(30, small_)), testing::Each(0));
+  StallFirst();
+  for (const NewFile& file : files) {
+    const Attributes found = Run(second_.Lookup(root_, MakeName(file.path))).value();
+    EXPECT_EQ(std::tuple(found.mode, found.uid, found.modification_time),
+              std::tuple(S_IFREG | 04751, *file.attributes->uid, 7));
+    EXPECT_EQ(ReadOnPeer(MakeName(file.path)), Bytes(file.data.begin(), file.data.end()));
+  }
+  ExpectCleanVolume(files.size());
+}
+
+TEST_P(PublishTest, AttributesNeedThePermissionsOfChown) {
+  ASSERT_OK(Run(first_.SetAttributes(root_, MakeName("").directory, {.mode = 0777})));
+  EXPECT_THAT(Publish(MakeRestoredFiles(3, small_), {.uid = 1}),
+              testing::ElementsAre(EPERM, 0, EPERM));
+  ExpectCleanVolume(1);
+}
+
+TEST_P(PublishTest, GroupWhoseNodeStallsAtItsCommitLeavesNothing) {
+  std::vector<NewFile> files = MakeRestoredFiles(128, small_);
+  EXPECT_THAT(Publish({files.begin(), files.begin() + 64}), testing::Each(0));
+  files.erase(files.begin(), files.begin() + 64);
+  bool is_stalled = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    is_stalled |= IsCommit(command);
+    plan.is_held = is_stalled;
+  });
+  process_.Spawn([](auto task) -> Task<> { co_await std::move(task); }(
+      first_.Publish(root_, MakeName("").directory, files, nullptr)));
+  world_.RunFor(2 * kLeasePeriod);
+  EXPECT_EQ(Run(second_.ListDirectory(root_, MakeName("").directory)).value()->entries.size(), 64);
+  process_.Crash();
+  ExpectCleanVolume(64);
+}
+
 // Bug 1811.
 TEST_P(PublishTest, FilesOfOneLeafDoNotRaceForIt) {
   std::vector<NewFile> files(8);

@@ -103,6 +103,24 @@ TEST_P(ChangeHintsTest, IncludeTheNamesOfSplitAndMergedLeaves) {
   EXPECT_EQ(hints, expected);
 }
 
+TEST_P(ChangeHintsTest, IncludeAGroupOfFilesInMoreLeavesThanATransactionCanCopy) {
+  WriteFiles("p/c", 400);
+  TakeSnapshot("p", "old");
+  Hints expected = {"p:c"};
+  std::vector<NewFile> files;
+  for (int index = 0; index < 128; ++index) {
+    files.push_back({.path = fmt::format("new{}", index), .attributes = AttributeChanges{.uid = 1}});
+    expected.insert("p/c:" + files.back().path);
+  }
+  for (const Result<Attributes>& outcome : Run(first_.Publish(root_, GetId("p/c"), files, nullptr))) {
+    ASSERT_OK(outcome);
+  }
+  TakeSnapshot("p", "new");
+  EXPECT_EQ(ListHints(), expected);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/old/c").size(), 400);
+  CheckVolume();
+}
+
 TEST_P(ChangeHintsTest, AreIncompleteOnlyIfAFileWithSeveralLinksHasChanged) {
   WriteFiles("p/c", 1);
   ASSERT_OK(Run(first_.Link(root_, GetId("p/c/0"), GetEntry("p/a/link"))));

@@ -111,6 +111,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Refused commands and timeouts in the simulator](simulated-refusals-and-timeouts.md)
 - [What the simulator found](simulator-findings.md)
 - [ENOSPC only when nothing is pending](simulator-full-volume.md)
+- [Snapshots: the cut, copies and retention](snapshots.md)
 - [System calls that take several requests](split-system-calls.md)
 - [Three ways to starve despite the claim table](starvation-limits.md)
 - [Starvation of slow nodes and of appenders](starvation.md)

@@ -260,14 +260,14 @@ Task<Result<size_t>> OrphanQueueWriter::Append(OrphanSource take_orphans) {
   const absl::Cleanup notify_waiters = [&] { room_freed_.NotifyAll(); };
   const auto take_and_count =
       [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
-    CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
-    entries_.insert(orphans.begin(), orphans.end());
-    transaction.OnEnd([this, orphans](Transaction::AttemptResult result) {
+    CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> taken, co_await take_orphans(transaction));
+    entries_.insert(taken.begin(), taken.end());
+    transaction.OnEnd([this, taken](Transaction::AttemptResult result) {
       if (result != Transaction::AttemptResult::kCommitted) {
-        std::ranges::for_each(orphans, std::bind_front(&OrphanQueueWriter::EraseEntry, this));
+        std::ranges::for_each(taken, std::bind_front(&OrphanQueueWriter::EraseEntry, this));
       }
     });
-    co_return orphans;
+    co_return taken;
   };
   co_return co_await AppendAndTrack(take_and_count);
 }

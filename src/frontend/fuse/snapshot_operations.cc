@@ -1,6 +1,7 @@
 #include "frontend/fuse/snapshot_operations.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
 
 #include "base/repair_protocol.h"
@@ -127,7 +128,9 @@ void RouteRequest(fuse_req_t request, fuse_ino_t node_id, Arguments... arguments
     (live_operations.*Member)(request, node_id, arguments...);
     return;
   }
-  static_cast<MountState*>(fuse_req_userdata(request))->calls.EndCall(fuse_req_ctx(request)->pid);
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  mount.calls.EndCall(fuse_req_ctx(request)->pid);
+  mount.acl_queries.EndCheck(fuse_req_ctx(request)->pid);
   (snapshot_operations.*Member)(request, node_id, arguments...);
 }
 
@@ -167,8 +170,10 @@ void RouteSymlink(fuse_req_t request, const char* target, fuse_ino_t parent, con
 template <typename Command, typename... Arguments>
 void DispatchSnapshotIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void* address,
                            fuse_file_info* file, unsigned flags, Arguments... arguments) {
-  if ((flags & FUSE_IOCTL_DIR) == 0 ||
-      static_cast<uint32_t>(command) == repair_protocol::kVerifyCommand) {
+  // The other commands of a file need a handle.
+  const auto number = static_cast<uint32_t>(command);
+  if ((flags & FUSE_IOCTL_DIR) != 0 ? number == repair_protocol::kVerifyCommand
+                                    : number != FS_IOC_GETFLAGS && number != FS_IOC_FSGETXATTR) {
     fuse_reply_err(request, ENOTTY);
   } else {
     live_operations.ioctl(request, node_id, command, address, file, flags, arguments...);

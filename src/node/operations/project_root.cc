@@ -33,7 +33,7 @@ project_protocol::SnapshotInfo MakeSnapshotInfo(const SnapshotEntry& entry) {
 
 Task<Status> CheckProjectOwner(Session& session, const Credentials& caller, InodeId root) {
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(root));
-  if (!IsOwnerOrRoot(caller, inode)) {
+  if (!IsOwnerOrCapable(caller, inode)) {
     co_return MakeError(EPERM, "only root and the directory's owner may change its snapshots");
   }
   co_return Status();
@@ -54,9 +54,11 @@ Task<Result<std::optional<std::string>>> FindRelativePath(Node& node, Session& s
     links.emplace_back(inode.parent, id);
     id = inode.parent;
     CO_ASSIGN_OR_RETURN(inode, co_await session.GetRunner().ReadInode(id));
-    if (!CheckPermission(caller, inode, R_OK | X_OK)) {
+    const Status permission = CheckPermission(caller, inode, R_OK | X_OK);
+    if (HasErrorCode(permission, EACCES)) {
       co_return std::nullopt;
     }
+    CO_RETURN_IF_ERROR(permission);
   }
   const std::vector<std::string> hinted_names = absl::StrSplit(hint, '/', absl::SkipEmpty());
   std::vector<std::string> names;

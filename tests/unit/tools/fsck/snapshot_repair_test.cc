@@ -55,6 +55,9 @@ class SnapshotRepairTest : public ProjectFixture {
     const RepairReport report = Run(RepairVolume(process_, first_device_)).value();
     EXPECT_FALSE(report.before.IsClean());
     CheckVolume();
+    const EpochRecord record =
+        GetView().ReadRecord<EpochRecord>(GetEpochAddresses(first_.GetSuperblock())[0]).value();
+    EXPECT_EQ(record.last_unlisted_epoch, record.epoch);
     CHECK(Run(third_.Mount()));
   }
   Tree ReadRepairedSnapshot() { return ReadSnapshotTree(third_, "p/.snapshots/s"); }

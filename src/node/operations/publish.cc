@@ -99,8 +99,10 @@ Task<std::vector<Result<Attributes>>> Filesystem::Publish(const Credentials& cal
     const std::span<const NewFile> group = SelectFileGroup(files.subspan(index));
     Result<std::vector<Attributes>> created = MakeError(EINVAL);
     if (group.size() > 1) {
-      created = co_await RunCall<PublishFileGroup>(*node_, CallType::kDirectoryChange, caller, directory,
-          std::vector(group.begin(), group.end()), owner).WithContext(context);
+      created =
+          co_await RunCall<PublishFileGroup>(*node_, CallType::kDirectoryChange, caller, directory,
+                                             std::vector(group.begin(), group.end()), owner)
+              .WithContext(context);
     }
     if (const Status status = CheckBatchMayContinue(created); !status) {
       std::fill_n(outcomes.begin() + index, group.size(), tl::unexpected(status.error()));

@@ -2,9 +2,9 @@
 
 #include <dirent.h>
 
-#include "node/file/attachment.h"
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "node/file/attachment.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
@@ -59,23 +59,24 @@ Task<Result<InodeId>> WriteSmallFile(Session& session, Transaction& transaction,
 }
 
 Task<Result<Attributes>> PutSmallFile(Node& node, Session& session, EntryEditor& editor,
-    const Credentials& caller, const EntryName& entry, const LocatedEntry& located, const NewFile& file) {
+                                      const Credentials& caller, const EntryName& entry,
+                                      const LocatedEntry& located, const NewFile& file) {
   Transaction& transaction = editor.GetTransaction();
-    CO_RETURN_IF_ERROR(
-        co_await VacateEntry(session, transaction, caller, entry, located, file.replaces));
-    Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS),
-                   .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
-    CO_ASSIGN_OR_RETURN(const AclEntries acl,
-                        InitializeInode(caller, located.parent, node.GetWallTime(), inode));
-    CO_RETURN_IF_ERROR(co_await AttachInheritedAcl(session, transaction, acl, inode));
-    SetOnlyEntry(session, entry, inode);
-    if (file.attributes) {
-      CO_RETURN_IF_ERROR(ApplyChanges(caller, *file.attributes, /*has_writable_handle=*/false,
-                                      node.GetWallTime(), inode));
-    }
-    CO_ASSIGN_OR_RETURN(const InodeId id,
-                        co_await WriteSmallFile(session, transaction, file.data, inode));
-    editor.Put(located.position, id, DT_REG);
+  CO_RETURN_IF_ERROR(
+      co_await VacateEntry(session, transaction, caller, entry, located, file.replaces));
+  Inode inode = {.mode = S_IFREG | (file.mode & ALLPERMS),
+                 .has_contents_mark = node.contents_guard.ShouldMarkNewFile(session)};
+  CO_ASSIGN_OR_RETURN(const AclEntries acl,
+                      InitializeInode(caller, located.parent, node.GetWallTime(), inode));
+  CO_RETURN_IF_ERROR(co_await AttachInheritedAcl(session, transaction, acl, inode));
+  SetOnlyEntry(session, entry, inode);
+  if (file.attributes) {
+    CO_RETURN_IF_ERROR(ApplyChanges(caller, *file.attributes, /*has_writable_handle=*/false,
+                                    node.GetWallTime(), inode));
+  }
+  CO_ASSIGN_OR_RETURN(const InodeId id,
+                      co_await WriteSmallFile(session, transaction, file.data, inode));
+  editor.Put(located.position, id, DT_REG);
   co_return MakeAttributes(id, inode);
 }
 
@@ -119,7 +120,8 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
     EntryEditor editor(session, node.trie, transaction);
     CO_ASSIGN_OR_RETURN(const LocatedEntry located,
                         co_await LocateEntry(node, editor, caller, entry));
-    CO_ASSIGN_OR_RETURN(attributes, co_await PutSmallFile(node, session, editor, caller, entry, located, file));
+    CO_ASSIGN_OR_RETURN(attributes,
+                        co_await PutSmallFile(node, session, editor, caller, entry, located, file));
     co_return co_await editor.Finish();
   }));
   ++session.GetStatistics().create_count;
@@ -127,9 +129,9 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
   co_return attributes;
 }
 
-Task<Result<std::vector<Attributes>>> PublishFileGroup(Node& node, Session& session,
-    const Credentials& caller, InodeId directory, const std::vector<NewFile>& files,
-    const std::shared_ptr<const void>& /*owner*/) {
+Task<Result<std::vector<Attributes>>> PublishFileGroup(
+    Node& node, Session& session, const Credentials& caller, InodeId directory,
+    const std::vector<NewFile>& files, const std::shared_ptr<const void>& /*owner*/) {
   // The first may use stale cached leaves. Each conflict places and removes all intents.
   constexpr int kMaxAttemptCount = 2;
   std::vector<std::pair<EntryName, LocatedEntry>> entries;
@@ -148,14 +150,16 @@ Task<Result<std::vector<Attributes>>> PublishFileGroup(Node& node, Session& sess
       co_return MakeError(EBUSY);
     }
     EntryEditor editor(session, node.trie, transaction);
-    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(entries, entries.size(), [&](auto& entry) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(entry.second, co_await LocateEntry(node, editor, caller, entry.first));
-      co_return entry.second.position.entry ? MakeError(EEXIST) : Status();
-    }));
+    CO_RETURN_IF_ERROR(
+        co_await ForEachConcurrently(entries, entries.size(), [&](auto& entry) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(entry.second,
+                              co_await LocateEntry(node, editor, caller, entry.first));
+          co_return entry.second.position.entry ? MakeError(EEXIST) : Status();
+        }));
     for (size_t index = 0; index < files.size(); ++index) {
       const auto& [entry, located] = entries[index];
-      CO_ASSIGN_OR_RETURN(attributes[index],
-          co_await PutSmallFile(node, session, editor, caller, entry, located, files[index]));
+      CO_ASSIGN_OR_RETURN(attributes[index], co_await PutSmallFile(node, session, editor, caller,
+                                                                   entry, located, files[index]));
     }
     co_return co_await editor.Finish();
   }));

@@ -11,8 +11,8 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
                                           InodeId directory, const NewFile& file,
                                           const std::shared_ptr<const void>& owner);
 
-// Creates all of `files` in one transaction, or none. Their paths are distinct valid names. Fails if
-// a name exists, a file is not small, the transaction meets conflicts, or it would copy too many
+// Creates all of `files` in one transaction, or none. Their paths are distinct valid names. Fails
+// if a name exists, a file is not small, the transaction meets conflicts, or it would copy too many
 // leaves for snapshots.
 Task<Result<std::vector<Attributes>>> PublishFileGroup(Node& node, Session& session,
                                                        const Credentials& caller, InodeId directory,

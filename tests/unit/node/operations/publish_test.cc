@@ -88,8 +88,9 @@ TEST_P(PublishTest, GroupWhoseNodeStallsAtItsCommitLeavesNothing) {
     is_stalled |= IsCommit(command);
     plan.is_held = is_stalled;
   });
-  process_.Spawn([](auto task) -> Task<> { co_await std::move(task); }(
-      first_.Publish(root_, MakeName("").directory, files, nullptr)));
+  process_.Spawn([](auto task) -> Task<> {
+    co_await std::move(task);
+  }(first_.Publish(root_, MakeName("").directory, files, nullptr)));
   world_.RunFor(2 * kLeasePeriod);
   EXPECT_EQ(Run(second_.ListDirectory(root_, MakeName("").directory)).value()->entries.size(), 64);
   process_.Crash();

@@ -109,10 +109,12 @@ TEST_P(ChangeHintsTest, IncludeAGroupOfFilesInMoreLeavesThanATransactionCanCopy)
   Hints expected = {"p:c"};
   std::vector<NewFile> files;
   for (int index = 0; index < 128; ++index) {
-    files.push_back({.path = fmt::format("new{}", index), .attributes = AttributeChanges{.uid = 1}});
+    files.push_back(
+        {.path = fmt::format("new{}", index), .attributes = AttributeChanges{.uid = 1}});
     expected.insert("p/c:" + files.back().path);
   }
-  for (const Result<Attributes>& outcome : Run(first_.Publish(root_, GetId("p/c"), files, nullptr))) {
+  for (const Result<Attributes>& outcome :
+       Run(first_.Publish(root_, GetId("p/c"), files, nullptr))) {
     ASSERT_OK(outcome);
   }
   TakeSnapshot("p", "new");

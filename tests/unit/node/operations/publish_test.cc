@@ -93,7 +93,6 @@ TEST_P(PublishTest, GroupWhoseNodeStallsAtItsCommitLeavesNothing) {
   }(first_.Publish(root_, MakeName("").directory, files, nullptr)));
   world_.RunFor(2 * kLeasePeriod);
   EXPECT_EQ(Run(second_.ListDirectory(root_, MakeName("").directory)).value()->entries.size(), 64);
-  process_.Crash();
   ExpectCleanVolume(64);
 }
 

@@ -6,7 +6,7 @@
 namespace diskbound {
 
 Task<Result<bool>> RetainAttachment(Session& session, Transaction& transaction, InodeId id,
-                                    Attachment Inode::*field) {
+                                    Attachment Inode::* field) {
   Coverage& coverage = session.GetCoverage();
   if (!coverage.MayCover()) {
     co_return false;

@@ -35,7 +35,8 @@ class SnapshotMaintainer {
     constexpr uint64_t kHeartbeatsPerIdleRead = 10;
     Coverage& coverage = session_.GetCoverage();
     for (uint64_t count = 1; co_await session_.GetMembership().WaitForHeartbeat(); ++count) {
-      const bool has_snapshots = coverage.GetCatalog() && !coverage.GetCatalog()->GetSnapshots().empty();
+      const bool has_snapshots =
+          coverage.GetCatalog() && !coverage.GetCatalog()->GetSnapshots().empty();
       if (!HasLowestLiveSlot(session_.GetMembership()) ||
           (!has_snapshots && count % kHeartbeatsPerIdleRead != 0) || !co_await coverage.Refresh()) {
         continue;

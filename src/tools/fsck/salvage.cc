@@ -115,8 +115,7 @@ class Salvage {
     const auto& names = analysis_.suspects.former_names;
     if (const auto found = names.find(lost.id); found != names.end()) {
       base += "-" + found->second.substr(0, kMaxFormerNameSize);
-      std::ranges::replace_if(
-          base, [](char byte) { return byte == '/' || byte == '\0'; }, '_');
+      std::ranges::replace_if(base, [](char byte) { return byte == '/' || byte == '\0'; }, '_');
     }
     for (uint64_t attempt = 0;; ++attempt) {
       const std::string name = AddSuffix(base, attempt);

@@ -88,6 +88,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Path walks in one round trip, without a clock](path-walks.md)
 - [Measuring against OCFS2 and GFS2](peer-comparison.md)
 - [Key lists by plain writes](plain-key-writes.md)
+- [Projects: the catalog, membership and reading](project-catalog.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
 - [A read whose buffer is a shared mapping](reads-into-mappings.md)
 - [Round trips of real programs](real-programs.md)

@@ -25,6 +25,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Which faults need an array that breaks an assumption](array-assumptions.md)
 - [Review of the assumptions about SCSI, multipath and FUSE](assumption-review.md)
 - [Heartbeats in the slot's backup](backup-heartbeats.md)
+- [Comparing, sending and receiving snapshots](backup.md)
 - [Baseline](baseline.md)
 - [The benchmark harness](benchmark-harness.md)
 - [Polling instead of sleeping](busy-polling.md)

@@ -27,7 +27,9 @@ UNUSUAL_NAMES = [
 
 def run_command(*arguments, exit_code=0, user=None, **options):
     """Runs diskbound, and returns the process with its output as bytes."""
-    # `user` may lack the permission to search the binary's directory.
+    # `user` may lack the permission to search the directories of the binary and of tsan.supp.
+    if user is not None:
+        options["env"] = {**os.environ, "TSAN_OPTIONS": "halt_on_error=1"}
     with open(BINARY, "rb") as binary:
         process = subprocess.run(
             [

@@ -119,21 +119,6 @@ Task<Status> CheckEpochRecords(Analysis& analysis) {
   co_return Status();
 }
 
-Task<Status> RecordUnlistedChanges(Analysis& analysis, RepairWriter& writer) {
-  if (analysis.epoch == 0) {
-    co_return Status();
-  }
-  const auto raise_epoch = [&](EpochRecord& record) {
-    record.last_unlisted_epoch = analysis.epoch;
-  };
-  for (const RecordAddress address : GetEpochAddresses(analysis.superblock)) {
-    CO_RETURN_IF_ERROR(co_await writer.ApplyFix(
-        analysis.reader,
-        EditRecord<EpochRecord>(RepairStage::kFixedRecords, address, raise_epoch)));
-  }
-  co_return Status();
-}
-
 Task<Status> CheckRetentionLists(Analysis& analysis) {
   constexpr size_t kConcurrency = 64;
   co_return co_await RunConcurrently(analysis.snapshots.size(), kConcurrency, [&](uint64_t index) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "tools/fsck/analysis.h"
-#include "tools/fsck/repair_writer.h"
 
 namespace diskbound {
 
@@ -18,9 +17,5 @@ const SnapshotEntry* FindRetainingSnapshot(const Analysis& analysis, const Inode
 // Plans to add the orphan `id`, which nothing lists, to the list of a snapshot that may need it.
 // Does so at most once per repair, so that an orphan that cannot be listed is freed.
 void RetainLeakedOrphan(Analysis& analysis, InodeId id, const Inode& orphan);
-
-// Precedes the changes of a repair, which makes no copies and may drop some. A comparison of
-// snapshots then no longer relies on them.
-Task<Status> RecordUnlistedChanges(Analysis& analysis, RepairWriter& writer);
 
 }  // namespace diskbound

@@ -54,3 +54,9 @@ A checksum at the end of the second read would come after a checkpoint had recor
 The record of an unfinished receive must be gone before the final snapshot, and yet survive until that exists. A marker snapshot is the only state outside the tree.
 
 The design's read-back of received files was not built. Each block has a checksum, and `scrub` verifies those.
+
+## Files per transaction
+
+The client library publishes one file per transaction, 16 at a time, which gave 2,300 files/s on modest. [Groups had lost](one-transaction-publish.md#a-wrong-guess-several-files-per-transaction)
+because nodes conflicted, but a restore has no competitor. So consecutive new files with attributes now share a transaction, up to 64 or 2 MiB, with one group
+at a time per directory. After two attempts, for an existing name, or if its leaves need more copies than a journal can list, a group falls back to single files.

@@ -53,7 +53,7 @@ Task<Result<Attributes>> PublishLargeFile(Filesystem& filesystem, Node& node,
 
 // Returns the longest prefix of `files` that may share a transaction.
 std::span<const NewFile> SelectFileGroup(std::span<const NewFile> files) {
-  // journal/receive-speed.md
+  // journal/backup.md
   constexpr size_t kMaxFileCount = 64;
   constexpr size_t kMaxDataSize = 2 << 20;
   size_t count = 0;

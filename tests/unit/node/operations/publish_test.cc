@@ -79,21 +79,25 @@ TEST_P(PublishTest, AttributesNeedThePermissionsOfChown) {
   ExpectCleanVolume(1);
 }
 
-TEST_P(PublishTest, GroupWhoseNodeStallsAtItsCommitLeavesNothing) {
+TEST_P(PublishTest, GroupWhoseNodeIsDisconnectedAtItsCommitLeavesNothing) {
   std::vector<NewFile> files = MakeRestoredFiles(128, small_);
   EXPECT_THAT(Publish({files.begin(), files.begin() + 64}), testing::Each(0));
   files.erase(files.begin(), files.begin() + 64);
-  bool is_stalled = false;
+  bool is_disconnected = false;
   InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
-    is_stalled |= IsCommit(command);
-    plan.is_held = is_stalled;
+    is_disconnected |= IsCommit(command);
+    plan.is_request_lost = is_disconnected;
   });
   process_.Spawn([](auto task) -> Task<> {
     co_await std::move(task);
   }(first_.Publish(root_, MakeName("").directory, files, nullptr)));
-  world_.RunFor(2 * kLeasePeriod);
+  world_.RunFor(kLeasePeriod / 20);
+  ASSERT_TRUE(is_disconnected);
   EXPECT_EQ(Run(second_.ListDirectory(root_, MakeName("").directory)).value()->entries.size(), 64);
-  ExpectCleanVolume(64);
+  process_.Crash();
+  const CheckReport report = CheckStore(lun_.GetStore(), /*verify_data=*/true).value();
+  EXPECT_TRUE(report.IsClean());
+  EXPECT_EQ(report.used_inode_count, 64);
 }
 
 // Bug 1811.

@@ -74,9 +74,9 @@ Task<Status> SearchRetentionLists(Node& node, HintSearchPointer search, BlockPoi
     return RunCall<AddOrphanCopies>(node, CallType::kQuery, search, std::move(orphans),
                                     /*are_retained=*/true);
   };
-  std::vector<RecordAddress> heads;
-  for (size_t index = 0; index < kSectorsPerBlock; ++index) {
-    heads.push_back(retention.GetAddress(index));
+  std::vector<RecordAddress> heads(kSectorsPerBlock);
+  for (size_t index = 0; index < heads.size(); ++index) {
+    heads[index] = retention.GetAddress(index);
   }
   co_return co_await ForEachConcurrently(heads, heads.size(), [&](RecordAddress head) {
     return VisitRetentionList(node.reader, head, add_orphans);

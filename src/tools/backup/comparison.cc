@@ -92,6 +92,7 @@ class TreeComparison {
                                           FetchDetail detail = FetchDetail::kAttributes) {
     ASSIGN_OR_RETURN(const FetchedFiles fetched, snapshot.Fetch(directory, names, detail));
     std::vector<Entry> entries;
+    entries.reserve(names.size());
     for (size_t index = 0; index < names.size(); ++index) {
       entries.push_back({directory + '/' + names[index], fetched.files.at(index)});
     }

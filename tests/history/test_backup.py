@@ -599,6 +599,41 @@ class InterruptionTest(BackupTestCase):
             )
         self.assertEqual([*list_snapshots(self.target)], ["0", "1", "2"])
 
+    def test_backup_survives_killed_nodes(self):
+        os.mkdir(self.first / "outside")
+        editor = TreeEditor(
+            self.source, self.first / "outside", random.Random(4), False
+        )
+        editor.make_changes(40)
+        self.back_up("0")
+        editor.make_changes(30)
+        expected = describe_tree(self.source)
+        # The latest copies are in the allocation log of a node that has not been taken over.
+        self.cluster.control_member("kill", 0)
+        run_command("snapshot", "create", f"{self.second}/source@1")
+        archives = self.send("1", "0")
+        self.assertEqual(self.process.stderr, b"")
+        self.cluster.control_member("restart", 0)
+
+        def has_started():
+            return any(
+                name.startswith(".unfinished")
+                for name in os.listdir(self.first / "target")
+            )
+
+        self.cluster.run_fault_command(1, "--latency", "20ms", "--kind", "caw")
+        with start_process(
+            BINARY, "receive", self.target, *archives, stderr=subprocess.DEVNULL
+        ) as process:
+            wait_until(has_started, "the staging directory exists")
+            self.cluster.control_member("kill", 1)
+            process.wait()
+        self.cluster.end_faults()
+        self.cluster.control_member("restart", 1)
+        run_command("receive", self.first / "target", *archives)
+        self.assertEqual(describe_tree(self.target), expected)
+        self.assertEqual([*list_snapshots(self.target)], ["0", "1"])
+
     def receive_with_command_limit(self, archives, command_count):
         """Kills the receive once its node has sent that many CAWs. Returns whether it had ended."""
         self.cluster.run_fault_command(

@@ -5,9 +5,10 @@
 
 #include <variant>
 
+#include "node/api/snapshot_ids.h"
 #include "tools/fsck/fsck.h"
+#include "tools/fsck/snapshot_reader.h"
 #include "tools/fsck/traversal.h"
-#include "tools/fsck/volume_reader.h"
 
 namespace diskbound {
 
@@ -25,15 +26,25 @@ class DirectoryWalk {
     size_t max_leaf_count = 0;
     // Each run skips what precedes this result of GetPosition.
     std::string first_position;
+    // A project's `.snapshots` is visited only if one of these paths is in it.
+    std::vector<std::string> selected_paths;
   };
+  using SnapshotPointer = std::shared_ptr<const ReadableSnapshot>;
   // One name of an inode.
   struct Link {
+    // Differs between the snapshots that show one inode.
+    [[nodiscard]] InodeId GetVersionId() const {
+      return snapshot ? ToggleSnapshot(file->id, snapshot->entry) : file->id;
+    }
+
     std::shared_ptr<PathNode> file;
-    // The bucket of the entry. Absent for the root.
+    // The bucket of the entry. Absent for the root, for `.snapshots` and for its entries.
     std::optional<RecordAddress> bucket;
     // An earlier run has visited this entry.
     bool is_repeated = false;
     std::string position;
+    // Null for a live inode. `.snapshots` has the live inode of the project's root.
+    SnapshotPointer snapshot;
   };
   struct LinkedInode {
     RecordValue record;
@@ -46,6 +57,7 @@ class DirectoryWalk {
       : root_(volume.superblock.GetRootInode()),
         options_(std::move(options)),
         reader_(reader),
+        snapshot_reader_(volume.superblock, reader),
         report_problem_(std::move(report_problem)),
         work_(volume.runtime) {}
 
@@ -62,7 +74,9 @@ class DirectoryWalk {
   Task<Result<bool>> QueueEntries(const Link& directory);
   // Returns nothing if the inode has been deleted, or is damaged and has been reported.
   Task<Result<std::optional<LinkedInode>>> ReadInode(const Link& link);
-  // Reads the bucket again. Returns false if a node has removed the entry from it.
+  // Returns nothing if the state is damaged or the directory has been deleted.
+  Task<Result<std::optional<DirectoryState>>> ReadState(const Link& directory);
+  // Reads the bucket again. Returns false if a node has removed the entry or its snapshot.
   Task<Result<bool>> MayStillBeLinked(const Link& link);
 
  private:
@@ -70,6 +84,7 @@ class DirectoryWalk {
     std::shared_ptr<PathNode> file;
     // An earlier run has queued it.
     bool is_repeated = false;
+    SnapshotPointer snapshot;
     absl::flat_hash_set<BlockPointer> trie_blocks;
   };
   struct TrieBlock {
@@ -82,6 +97,13 @@ class DirectoryWalk {
 
   void QueueItem(const std::string& position, Item item);
   Task<Status> ProcessFirstItem(const std::function<Task<Status>(Link)>& visit);
+  Task<Result<RecordValue>> ReadRecord(const SnapshotPointer& snapshot, RecordAddress address);
+  // Queues `.snapshots` if it is selected and `directory` has snapshots.
+  Task<Status> QueueSnapshotDirectory(const Link& directory);
+  Task<Status> QueueSnapshots(const Link& snapshot_directory);
+  // Queues the children of the `count` buckets from `first`, which are in a snapshot.
+  Task<Status> ReadSnapshotBuckets(std::shared_ptr<Directory> directory, RecordAddress first,
+                                   size_t count, std::string position);
   bool IsRepeatedLeaf(const Directory& directory, RecordAddress bucket, const RecordValue& value);
   // Returns false if `value` is no bucket.
   bool QueueChildren(const std::shared_ptr<Directory>& directory, RecordAddress bucket,
@@ -93,6 +115,7 @@ class DirectoryWalk {
   InodeId root_;
   const Options options_;
   VolumeReader& reader_;
+  SnapshotReader snapshot_reader_;
   ReportProblem report_problem_;
   std::multimap<std::string, Item> queued_items_;
   std::multiset<std::string> running_positions_;

@@ -18,6 +18,11 @@
 namespace diskbound {
 namespace {
 
+std::vector<std::string> NormalizePaths(std::vector<std::string> paths) {
+  std::ranges::transform(paths, paths.begin(), NormalizePath);
+  return paths;
+}
+
 class Extraction {
  public:
   Extraction(const AdminVolume& volume, const ExtractOptions& options, OutputTree output)
@@ -29,7 +34,7 @@ class Extraction {
               [this](ProblemType /*type*/, const PathNode& file, const std::string& description) {
                 ReportFailure(file.GetPath(root_), description);
               },
-              {}),
+              {.selected_paths = NormalizePaths(options.paths)}),
         progress_timer_(volume.runtime) {
     reader_.SetGroupCount(volume.GetMaxGroupCount());
     for (const std::string& path : options.paths) {
@@ -105,7 +110,7 @@ class Extraction {
       co_return Status();
     }
     missing_paths_.erase(path);
-    if (link.bucket && !IsValidName(link.file->name)) {
+    if ((link.bucket || link.snapshot) && !IsValidName(link.file->name)) {
       ReportFailure(path, "its name is not valid");
       co_return Status();
     }
@@ -118,7 +123,7 @@ class Extraction {
 
   Task<Status> ExtractInode(const std::string& path, const DirectoryWalk::Link& link,
                             const Inode& inode) {
-    const InodeId id = link.file->id;
+    const InodeId id = link.GetVersionId();
     if (!HasFileType(inode)) {
       ReportFailure(path, fmt::format("its mode {:#o} is not valid", inode.mode));
       co_return Status();
@@ -135,7 +140,7 @@ class Extraction {
     if (!is_created) {
       co_return Status();
     }
-    CO_ASSIGN_OR_RETURN(OutputAttributes attributes, co_await ReadAttributes(path, id, inode));
+    CO_ASSIGN_OR_RETURN(OutputAttributes attributes, co_await ReadAttributes(path, link, inode));
     if (!S_ISDIR(inode.mode)) {
       SetAttributes(path, attributes);
       co_return Status();
@@ -220,14 +225,14 @@ class Extraction {
     co_return co_await WalkExtents(inode, ranges, read_extent);
   }
 
-  Task<Result<OutputAttributes>> ReadAttributes(const std::string& path, InodeId id,
+  Task<Result<OutputAttributes>> ReadAttributes(const std::string& path,
+                                                const DirectoryWalk::Link& link,
                                                 const Inode& inode) {
     OutputAttributes attributes = {inode.mode, inode.uid, inode.gid, inode.access_time,
                                    inode.modification_time};
     if (S_ISDIR(inode.mode)) {
-      CO_ASSIGN_OR_RETURN(const RecordValue value,
-                          co_await reader_.ReadRecord(id.GetAddress(kDirectoryStateIndex).sector));
-      if (const auto state = value.Decode<DirectoryState>(id.allocation_id)) {
+      CO_ASSIGN_OR_RETURN(const auto state, co_await walk_.ReadState(link));
+      if (state) {
         attributes.modification_time = state->modification_time;
       } else {
         ReportFailure(path, "it was copied without its modification time, which is damaged");

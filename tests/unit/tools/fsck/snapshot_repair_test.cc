@@ -1,8 +1,13 @@
 // Damage of what snapshots own, on mounted nodes and in a repair.
+#include <fstream>
+
 #include "format/reserved_records.h"
 #include "format/version_records.h"
 #include "support/project_fixture.h"
+#include "support/temporary_directory.h"
+#include "tools/fsck/extract.h"
 #include "tools/fsck/repair.h"
+#include "tools/fsck/scrub.h"
 
 namespace diskbound {
 namespace {
@@ -71,6 +76,48 @@ class SnapshotRepairTest : public ProjectFixture {
   Filesystem third_{process_, first_device_, process_, "first"};
 };
 INSTANTIATE_TEST_SUITE_P(Fencing, SnapshotRepairTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(SnapshotRepairTest, ExtractCopiesEachSnapshot) {
+  WriteFile("p/1", "second");
+  TakeSnapshot("p", "t");
+  ChangeFiles();
+  UnmountNodes();
+  const TemporaryDirectory directory;
+  const auto output = directory.GetPath() / "output";
+  const ExtractOptions options = {
+      output, {"/p/.snapshots"}, [](const auto& path, const auto& reason) {
+        ADD_FAILURE() << path << ": " << reason;
+      }};
+  ASSERT_OK(Run(ExtractFiles(process_, first_device_, options)));
+  const auto read_tree = [&](const std::string& snapshot) {
+    Tree tree;
+    for (const auto& entry :
+         std::filesystem::directory_iterator(output / "files/p/.snapshots" / snapshot)) {
+      std::ifstream(entry.path()) >> tree[entry.path().filename()];
+    }
+    return tree;
+  };
+  EXPECT_EQ(read_tree("s"), tree_);
+  tree_["1"] = "second";
+  EXPECT_EQ(read_tree("t"), tree_);
+}
+
+TEST_P(SnapshotRepairTest, ScrubFindsADamagedRetainedFile) {
+  const InodeId id = LookUpPath(first_, "p/42")->id;
+  ChangeFiles();
+  const AdminVolume volume = Run(AdminVolume::Open(process_, first_device_)).value();
+  const auto scrub = [&](const std::string& path) {
+    return Run(ScrubVolume(volume, {.path = path}));
+  };
+  EXPECT_EQ(scrub("/p/.snapshots/s")->inode_count, tree_.size() + 1);
+  EXPECT_EQ(scrub("/p/.snapshots/s")->problem_count, 0);
+  EXPECT_TRUE(HasErrorCode(scrub("/p/.snapshots/t"), ENOENT));
+  ZeroSectors(id.GetAddress().sector);
+  EXPECT_EQ(scrub("/")->problem_count, 0);
+  const ScrubReport report = scrub("/p/.snapshots").value();
+  ASSERT_EQ(report.problems.size(), 1);
+  EXPECT_EQ(report.problems[0].path, "/p/.snapshots/s/42");
+}
 
 TEST_P(SnapshotRepairTest, LostRetentionBlockIsRebuilt) {
   ChangeFiles();

@@ -2,8 +2,8 @@
 
 #include "base/coverage.h"
 #include "base/limits.h"
+#include "format/snapshot_ids.h"
 #include "node/api/projects.h"
-#include "node/api/snapshot_ids.h"
 #include "testing/simulator/trace.h"
 
 namespace diskbound {

@@ -1,4 +1,5 @@
 // FUSE operations of a path walk, and FORGET.
+#include "format/snapshot_ids.h"
 #include "frontend/callers/system_call.h"
 #include "frontend/dentries/fifo_permission.h"
 #include "frontend/dentries/nested_mounts.h"
@@ -6,7 +7,6 @@
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
 #include "frontend/fuse/snapshot_operations.h"
-#include "node/api/snapshot_ids.h"
 
 namespace diskbound {
 namespace {

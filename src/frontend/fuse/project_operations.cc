@@ -1,7 +1,7 @@
 // Serves protocol/project_protocol.h.
+#include "format/snapshot_ids.h"
 #include "frontend/fuse/admin_operations.h"
 #include "node/api/projects.h"
-#include "node/api/snapshot_ids.h"
 
 namespace diskbound {
 namespace {

@@ -1,9 +1,9 @@
-// Reads the inodes and directories below `.snapshots`, whose ids node/api/snapshot_ids.h defines.
+// Reads the inodes and directories below `.snapshots`, whose ids format/snapshot_ids.h defines.
 #pragma once
 
 #include <map>
 
-#include "node/api/snapshot_ids.h"
+#include "format/snapshot_ids.h"
 #include "node/catalog/catalog_store.h"
 
 namespace diskbound {

@@ -5,7 +5,7 @@
 
 #include <variant>
 
-#include "node/api/snapshot_ids.h"
+#include "format/snapshot_ids.h"
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/snapshot_reader.h"
 #include "tools/fsck/traversal.h"

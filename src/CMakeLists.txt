@@ -32,11 +32,12 @@ add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
 add_module(node/lock USES ${session_layers} node/keys node/file)
 add_module(node/contents USES ${session_layers} node/membership node/keys node/file node/lock)
+add_module(node/removal USES ${session_layers} node/directory node/keys node/paths node/file)
 add_module(node/diagnosis USES ${session_layers} node/lock)
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
   USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
-       node/contents node/preservation node/projects node/diagnosis)
+       node/contents node/preservation node/projects node/removal node/diagnosis)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 

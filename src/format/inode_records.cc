@@ -1,5 +1,7 @@
 #include "format/inode_records.h"
 
+#include <algorithm>
+
 namespace diskbound {
 namespace {
 
@@ -10,7 +12,8 @@ constexpr std::array kInodeFlags = {&Inode::has_lost_writes,   &Inode::has_abort
                                     &Inode::is_append_lock,    &Inode::is_immutable,
                                     &Inode::is_append_only,    &Inode::identifies_entry,
                                     &Inode::has_inline_data,   &Inode::is_copy,
-                                    &Inode::is_retention_node};
+                                    &Inode::is_retention_node, &Inode::is_removed_tree,
+                                    &Inode::has_had_links};
 using InodeFlagBits = uint16_t;
 static_assert(kInodeFlags.size() <= std::numeric_limits<InodeFlagBits>::digits);
 
@@ -25,7 +28,7 @@ void VisitFlags(Encoder& encoder, const Inode& inode) {
 void VisitFlags(Decoder& decoder, Inode& inode) {
   InodeFlagBits bits = 0;
   decoder(bits);
-  for (bool Inode::* const flag : kInodeFlags) {
+  for (bool Inode::*const flag : kInodeFlags) {
     inode.*flag = (bits & 1) != 0;
     bits >>= 1;
   }
@@ -76,6 +79,9 @@ void VisitInode(auto& archive, Inode& inode) {
   if (inode.is_retention_node) {
     archive(inode.retention_links);
   }
+  if (inode.is_removed_tree) {
+    archive(inode.removal);
+  }
   archive(TrailingSequence<Bytes>{inode.reclaim_cursor});
 }
 
@@ -98,6 +104,10 @@ void Inode::Visit(Decoder& decoder) {
   constexpr size_t kMaxCursorSize = 128;
   VisitInode(decoder, *this);
   decoder.Require(reclaim_cursor.size() <= kMaxCursorSize);
+  decoder.Require(!is_removed_tree || (S_ISDIR(mode) && link_count == 0));
+  decoder.Require(
+      removal.cursor.size() <= kMaxTrieDepth &&
+      std::ranges::all_of(removal.cursor, [](uint8_t index) { return index < kSectorsPerBlock; }));
 }
 
 void LeafBucket::Visit(Encoder& encoder) {
@@ -137,7 +147,7 @@ void LeafBucket::RemoveInPlace(size_t index, uint32_t epoch) {
 
 std::vector<Attachment> ListAttachments(const Inode& inode) {
   std::vector<Attachment> attachments;
-  for (Attachment Inode::* const field : kAttachmentFields) {
+  for (Attachment Inode::*const field : kAttachmentFields) {
     if ((inode.*field).block != kNoBlock) {
       attachments.push_back(inode.*field);
     }

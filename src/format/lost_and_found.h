@@ -12,6 +12,8 @@ namespace diskbound {
 inline constexpr std::string_view kLostAndFoundName = "lost+found";
 // Starts the name of an isolated inode in that directory, and is followed by its number.
 inline constexpr std::string_view kIsolatedNamePrefix = "damaged-";
+// Likewise, for an inode of a removed tree that the remover may not remove.
+inline constexpr std::string_view kUnremovedNamePrefix = "unremoved-";
 // Starts the name of the successor of a directory during its rebuild, and is followed by the old
 // directory's number.
 inline constexpr std::string_view kSuccessorNamePrefix = "rebuilding-";

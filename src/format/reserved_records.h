@@ -7,11 +7,20 @@
 
 namespace diskbound {
 
+enum class TreeRemovalState : uint8_t {
+  kDisabled,
+  // Transactions of later epochs check that their directories are linked.
+  kAnnounced,
+  // A cut has followed the announcement, so trees may be removed.
+  kEnabled,
+};
+
 // The current snapshot epoch.
 struct EpochRecord {
   static constexpr RecordType kType = RecordType::kEpoch;
   void Visit(auto& archive) {
-    archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch));
+    archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch,
+                           tree_removal_state));
   }
 
   uint32_t epoch = 0;
@@ -21,6 +30,7 @@ struct EpochRecord {
   uint32_t last_cancelled_epoch = 0;
   // The last epoch in which an unlink may have changed a covered leaf without a copy.
   uint32_t last_unlisted_epoch = 0;
+  TreeRemovalState tree_removal_state = TreeRemovalState::kDisabled;
 };
 
 // Returns the addresses of the epoch record and its backup.

@@ -15,6 +15,9 @@ enum class Operation : uint32_t {
   kContinue,
 };
 
+// Takes the name of a subdirectory for Filesystem::RemoveTree, without an encoding.
+inline constexpr auto kRemoveTree = Operation{0x400};
+
 // An ioctl's argument must be smaller than 16 KiB.
 struct Message {
   // In a request.

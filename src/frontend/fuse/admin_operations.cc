@@ -6,8 +6,15 @@ namespace {
 using admin_protocol::Message;
 using admin_protocol::Operation;
 
+Task<Result<Bytes>> RemoveTree(Request& request, InodeId directory, Bytes argument) {
+  const EntryName entry = {directory, std::string(argument.begin(), argument.end())};
+  CO_RETURN_IF_ERROR(co_await request.GetFilesystem().RemoveTree(request.GetCaller(), entry));
+  co_return Bytes();
+}
+
 AdminHandlers CreateAdminHandlers() {
   AdminHandlers handlers;
+  handlers[admin_protocol::kRemoveTree] = {.run = RemoveTree, .changes_volume = true};
   AddProjectHandlers(handlers);
   return handlers;
 }

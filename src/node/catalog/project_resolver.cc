@@ -3,7 +3,7 @@
 namespace diskbound {
 
 ProjectResolver::Ancestor ProjectResolver::MakeAncestor(InodeId id, const Inode& inode) const {
-  Ancestor ancestor = {inode.parent, GetFormerMembership(inode)};
+  Ancestor ancestor = {inode.parent, GetFormerMembership(inode), inode.is_removed_tree};
   if (inode.link_count == 0) {
     ancestor.parent = {};
   } else if (id == root_ || IsProjectRoot(inode)) {
@@ -74,7 +74,8 @@ Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
       ancestor = &ancestors_.Insert(id, MakeAncestor(id, *inode));
     }
     // A removed directory has no entries, so the version that led here is out of date.
-    if (ancestor->parent == InodeId() && (depth > 1 || !allows_removed_start)) {
+    if (ancestor->parent == InodeId() && !ancestor->is_removed_tree &&
+        (depth > 1 || !allows_removed_start)) {
       co_return std::nullopt;
     }
     membership.project = ancestor->own.project;

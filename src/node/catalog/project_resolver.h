@@ -38,6 +38,7 @@ class ProjectResolver {
   struct Ancestor {
     InodeId parent;
     ProjectMembership own;
+    bool is_removed_tree = false;
   };
 
   [[nodiscard]] Ancestor MakeAncestor(InodeId id, const Inode& inode) const;

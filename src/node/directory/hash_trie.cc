@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "node/inode/inode_state.h"
+#include "node/versions/removed_directory.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -150,7 +151,8 @@ Task<Result<Leaf>> HashTrie::FindLeaf(InodeId directory, std::string_view name,
           leaf.version->Is<Tombstone>() ? Error{ENOENT} : co_await ClassifyMissingRoot(directory));
     }
     if (address == suspect) {
-      co_return ReportDamage(address.sector, "invalid directory bucket");
+      co_return co_await ClassifyMissingRecord(reader_, directory, address.sector,
+                                               "invalid directory bucket");
     }
     CountBranch("trie.stale_path");
     // The first stale path comes from `interiors_`, unless an earlier attempt has claimed

@@ -11,6 +11,7 @@
 #include "node/directory/listing_pass.h"
 #include "node/directory/writer_pause.h"
 #include "node/inode/inode_state.h"
+#include "node/versions/removed_directory.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -98,7 +99,8 @@ class Lister {
                           co_await ReadPass(previous.subtrees, previous.resolved_blocks));
       for (const RecordAddress& address : current.missing) {
         if (std::ranges::count(previous.missing, address) > 0) {
-          co_return ReportDamage(address.sector, "invalid directory bucket");
+          co_return co_await ClassifyMissingRecord(runner_.GetReader(), directory_, address.sector,
+                                                   "invalid directory bucket");
         }
       }
       if (current.Confirms(previous)) {

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/coverage.h"
+#include "format/tree_removal.h"
 #include "node/inode/inode_state.h"
+#include "node/versions/removed_directory.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -21,6 +23,11 @@ Task<tl::unexpected<Error>> ClassifyReadError(Session& session, const RecordVers
   const InodeId id = {GetContainingBlock(version.address.sector), version.address.allocation_id};
   CO_ASSIGN_OR_RETURN(const Inode inode, version.Decode<Inode>());
   CO_RETURN_IF_ERROR(co_await session.ConfirmNotFreed(id, inode));
+  if (MayBeFreedWithParent(inode) && error.kind != ErrorKind::kMediumError &&
+      co_await session.GetRunner().GetEpochGate().ReadHasTreeRemovals() &&
+      (co_await IsDirectoryRemoved(session.GetReader(), inode.parent)).value_or(false)) {
+    co_return MakeError(ESTALE);
+  }
   if (error.kind == ErrorKind::kMediumError) {
     co_return tl::unexpected(error);
   }

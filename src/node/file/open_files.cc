@@ -51,6 +51,8 @@ void OpenFiles::RemoveHandle(uint64_t number) {
     CHECK(!handle.HasFailed() || handle.file->failed_handle_count > 0);
     handle.file->writable_handle_count -= handle.is_writable ? 1 : 0;
     if (--handle.file->handle_count == 0) {
+      ++handle.file->last_close_count;
+      handle.file->linked_incarnation = kNoIncarnation;
       handle.file->size_key = handle.file->page_key = nullptr;
       handle.file->follower_keys.clear();
       handle.file->contents.DropKey();

@@ -36,6 +36,7 @@ void SetOnlyEntry(const Session& session, const EntryName& entry, Inode& inode) 
 }
 
 void RecordAddedEntry(const Session& session, const EntryName& entry, Inode& inode) {
+  inode.has_had_links = true;
   if (inode.identifies_entry) {
     ToggleEntry(session, entry, inode);
   }

@@ -46,6 +46,9 @@ class CopyPlan {
     std::vector<RecordChange> changes;
     std::set<InodeId> directories;
     transaction_.VisitRecords([&](const RecordChange& change) {
+      if (change.directory == transaction_.GetRemovedTree()) {
+        return;
+      }
       if (change.changed && !change.GetOldBody().empty() && change.original->tag.epoch < epoch_) {
         changes.push_back(change);
       }

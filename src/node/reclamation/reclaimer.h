@@ -8,6 +8,7 @@
 #include "node/reclamation/orphan_release.h"
 #include "node/reclamation/orphan_retention.h"
 #include "node/reclamation/ownerless_queues.h"
+#include "node/reclamation/removed_trees.h"
 #include "node/space/allocator.h"
 
 namespace diskbound {
@@ -36,6 +37,7 @@ class Reclaimer {
   // The orphans of this node's queue that are neither open nor damaged.
   [[nodiscard]] size_t GetBacklog() const;
   [[nodiscard]] size_t GetOpenCount() const { return open_count_; }
+  RemovedTrees& GetRemovedTrees() { return removed_trees_; }
   // See DeferredOrphans.
   [[nodiscard]] bool AwaitsMerge() const { return deferred_.AwaitsMerge(); }
 
@@ -93,6 +95,7 @@ class Reclaimer {
   std::function<bool(InodeBlock)> is_open_;
   OwnerlessQueues ownerless_queues_;
   LateBodyGuard late_bodies_{membership_};
+  RemovedTrees removed_trees_{runner_.GetVolume()};
   // That of the last eligible batch. It awaits every node that an earlier one still awaits.
   std::optional<GracePeriod> last_grace_period_;
   // An entry of a queue is in at most one of these five lists, so the queues bound them.

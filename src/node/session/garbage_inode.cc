@@ -101,13 +101,19 @@ bool AppendFileRuns(const Superblock& superblock, BlockNumber block, const Inode
   return true;
 }
 
-Task<Status> AddGarbageRuns(Session& session, Transaction& transaction,
-                            std::vector<BlockRun> runs) {
-  const Superblock& superblock = session.GetVolume().GetSuperblock();
+Task<Status> AddGarbageRuns(Session& session, Transaction& transaction, std::vector<BlockRun> runs,
+                            Inode inode, ReserveAccess reserve_access) {
+  inode.extents = ConvertToExtents(session.GetVolume().GetSuperblock(), std::move(runs));
   // With this count, the release is not delayed, and the blocks cause no further space pressure.
-  Inode inode = {.block_count = kBlocksPerGroup,
-                 .extents = ConvertToExtents(superblock, std::move(runs))};
-  return AddGarbageTree(session, transaction, std::move(inode), ReserveAccess::kNone);
+  inode.block_count = kBlocksPerGroup;
+  // `snapshot list` adds up the counts of retained orphans.
+  if (inode.former_epoch > 0) {
+    inode.block_count = 0;
+    for (const Extent& extent : inode.extents) {
+      inode.block_count += extent.block_count;
+    }
+  }
+  return AddGarbageTree(session, transaction, std::move(inode), reserve_access);
 }
 
 uint64_t GetMaxGarbageBlockCount(const Superblock& superblock, size_t run_count) {

@@ -21,8 +21,9 @@ Task<Result<InodeId>> AddGarbageInode(Session& session, Transaction& transaction
 bool AppendFileRuns(const Superblock& superblock, BlockNumber block, const Inode& inode,
                     std::vector<BlockRun>& runs);
 // Makes `transaction` create an orphan that owns `runs`, sorted so that its release writes each
-// group once. No run may be longer than an extent.
-Task<Status> AddGarbageRuns(Session& session, Transaction& transaction, std::vector<BlockRun> runs);
+// group once. No run may be longer than an extent. `inode` has the orphan's other fields.
+Task<Status> AddGarbageRuns(Session& session, Transaction& transaction, std::vector<BlockRun> runs,
+                            Inode inode = {}, ReserveAccess reserve_access = ReserveAccess::kNone);
 // How many blocks AddGarbageRuns allocates at most for `run_count` runs.
 uint64_t GetMaxGarbageBlockCount(const Superblock& superblock, size_t run_count);
 

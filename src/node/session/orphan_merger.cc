@@ -138,20 +138,6 @@ Task<Status> WriteMerge(Session& session, Transaction& transaction,
   co_return co_await AddGarbageRuns(session, transaction, std::move(runs));
 }
 
-// Waits for a complete grace period, and returns the open files of every node that can commit.
-Task<Result<OpenFileSet>> WaitForOpenFiles(Membership& membership) {
-  const std::optional<GracePeriod> grace_period = co_await membership.StartGracePeriod();
-  while (!grace_period || !membership.HasEnded(*grace_period)) {
-    if (!co_await membership.WaitForHeartbeat()) {
-      co_return MakeError(ErrorKind::kRevoked);
-    }
-  }
-  if (!membership.ListsAllWriters()) {
-    co_return MakeError(ErrorKind::kUnavailable);
-  }
-  co_return co_await membership.ReadOpenFiles();
-}
-
 Task<Status> RunMergeTurn(Session& session, const std::set<uint64_t>& skipped_sectors) {
   constexpr size_t kRecordConcurrency = 2;
   CO_ASSIGN_OR_RETURN(std::vector<MergedRecord> records,
@@ -174,6 +160,19 @@ Task<Status> RunMergeTurn(Session& session, const std::set<uint64_t>& skipped_se
 }
 
 }  // namespace
+
+Task<Result<OpenFileSet>> WaitForOpenFiles(Membership& membership) {
+  const std::optional<GracePeriod> grace_period = co_await membership.StartGracePeriod();
+  while (!grace_period || !membership.HasEnded(*grace_period)) {
+    if (!co_await membership.WaitForHeartbeat()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+  }
+  if (!membership.ListsAllWriters()) {
+    co_return MakeError(ErrorKind::kUnavailable);
+  }
+  co_return co_await membership.ReadOpenFiles();
+}
 
 Task<> OrphanMerger::Run() {
   (co_await GetCallContext()).label = "reclamation";

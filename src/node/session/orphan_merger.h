@@ -7,6 +7,9 @@ namespace diskbound {
 
 class Session;
 
+// Waits for a complete grace period, and returns the open files of every node that can commit.
+Task<Result<absl::flat_hash_set<BlockNumber>>> WaitForOpenFiles(Membership& membership);
+
 // Files of one age share groups, but all nodes delete them. The release of a garbage inode frees
 // them with one compare-and-write per group. Nodes take turns, but any number may merge at once.
 // Owners free what the turns leave. See docs/internals/reclamation.md.

@@ -11,7 +11,8 @@ namespace {
 
 // Every change of the epoch record increases this.
 auto GetEpochProgress(const EpochRecord& record) {
-  return std::tuple(record.epoch, !record.is_sealing, record.last_unlisted_epoch);
+  return std::tuple(record.epoch, !record.is_sealing, record.last_unlisted_epoch,
+                    record.tree_removal_state);
 }
 
 Task<Result<EpochRecord>> EditEpochSector(WriteChannel& channel, RecordAddress address,
@@ -36,6 +37,11 @@ Task<Result<EpochRecord>> EditEpochSector(WriteChannel& channel, RecordAddress a
 
 }  // namespace
 
+void EpochGate::ApplyRecord(const EpochRecord& record) {
+  journal_.AdvanceEpoch(record.epoch);
+  has_tree_removals_ |= record.tree_removal_state != TreeRemovalState::kDisabled;
+}
+
 Task<Result<EpochRecord>> EpochGate::ReadRecord() {
   Volume& volume = channel_.GetVolume();
   const auto [primary, backup] = GetEpochAddresses(volume.GetSuperblock());
@@ -45,14 +51,14 @@ Task<Result<EpochRecord>> EpochGate::ReadRecord() {
     record = co_await volume.ReadPlainRecord<EpochRecord>(backup);
   }
   CO_RETURN_IF_ERROR(record);
-  journal_.AdvanceEpoch(record->value.epoch);
+  ApplyRecord(record->value);
   co_return record->value;
 }
 
 Task<Result<EpochRecord>> EpochGate::EditRecord(RecordEdit edit) {
   const RecordAddress address = GetEpochAddresses(channel_.GetVolume().GetSuperblock()).front();
   CO_ASSIGN_OR_RETURN(const EpochRecord record, co_await EditEpochSector(channel_, address, edit));
-  journal_.AdvanceEpoch(record.epoch);
+  ApplyRecord(record);
   co_return record;
 }
 
@@ -217,6 +223,24 @@ Task<Status> EpochGate::EndEpoch(uint32_t epoch) {
     CountBranch("snapshot.cut_cancelled");
     co_return MakeError(EAGAIN, "the cut after epoch {} was cancelled", epoch);
   }
+  co_return Status();
+}
+
+Task<Status> EpochGate::EnableTreeRemovals() {
+  const auto advance_state = [this](TreeRemovalState state) -> Task<Result<EpochRecord>> {
+    co_return co_await EditRecord([state](EpochRecord& current) {
+      return std::exchange(current.tree_removal_state, state) < state;
+    });
+  };
+  CO_ASSIGN_OR_RETURN(EpochRecord record, co_await ReadRecord());
+  if (record.tree_removal_state == TreeRemovalState::kEnabled) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(record, co_await advance_state(TreeRemovalState::kAnnounced));
+  // This ends the cut that has begun `record.epoch`.
+  CO_RETURN_IF_ERROR(co_await WaitUntilOpen());
+  CO_RETURN_IF_ERROR(co_await EndEpoch(record.epoch));
+  CO_RETURN_IF_ERROR(co_await advance_state(TreeRemovalState::kEnabled));
   co_return Status();
 }
 

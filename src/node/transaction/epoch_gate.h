@@ -40,6 +40,16 @@ class EpochGate {
   // EAGAIN if that is unknown because a cut was cancelled; a snapshot of `epoch` is then invalid.
   Task<Status> EndEpoch(uint32_t epoch);
 
+  // Whether the attempts of this epoch must allow for removed trees.
+  [[nodiscard]] bool HasTreeRemovals() const { return has_tree_removals_; }
+  // Like HasTreeRemovals, for a node that may not have noticed the latest cut.
+  Task<bool> ReadHasTreeRemovals() {
+    std::ignore = co_await ReadRecord();
+    co_return has_tree_removals_;
+  }
+  // After a success, every attempt that commits has found HasTreeRemovals true.
+  Task<Status> EnableTreeRemovals();
+
   // Sets EpochRecord::last_unlisted_epoch to at least `epoch`.
   Task<Status> RecordUnlistedChange(uint32_t epoch);
 
@@ -54,6 +64,7 @@ class EpochGate {
   Task<Result<EpochRecord>> EditRecord(RecordEdit edit);
   // Copies `record`, which has been the epoch record's value, unless the backup is as recent.
   Task<Status> AdvanceBackup(EpochRecord record);
+  void ApplyRecord(const EpochRecord& record);
   Task<> Poll();
   Task<Status> EnterEpoch();
   Task<> EnterEpochInBackground();
@@ -70,6 +81,7 @@ class EpochGate {
   std::optional<uint32_t> entered_epoch_;
   WaitQueue entry_ended_;
   bool is_entering_ = false;
+  bool has_tree_removals_ = false;
   Status entry_status_;
   uint64_t polled_batch_count_ = 0;
   Instant poll_time_{};

@@ -146,6 +146,8 @@ struct Analysis {
   // A slot or a journal that contributes to `recorded_usage` is damaged.
   bool is_usage_incomplete = false;
   std::vector<OrphanListing> orphans;
+  // The checked orphans that still have entries, with their TreeRemoval::cursor.
+  std::vector<std::pair<InodeId, std::vector<uint8_t>>> removed_trees;
   std::vector<PoolListing> pools;
   // A repair resets a pool record of these slots, and frees whatever blocks it listed, or frees
   // the slot without knowing its last owner.

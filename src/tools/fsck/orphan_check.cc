@@ -1,6 +1,7 @@
 #include "tools/fsck/orphan_check.h"
 
 #include "base/concurrency.h"
+#include "format/tree_removal.h"
 #include "format/version_records.h"
 #include "tools/fsck/file_check.h"
 #include "tools/fsck/validity.h"
@@ -23,7 +24,7 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
     reason = "has links";
   } else if (inode->mode != 0 && !HasFileType(*inode)) {
     reason = "has an invalid mode";
-  } else if (S_ISDIR(inode->mode) &&
+  } else if (S_ISDIR(inode->mode) && !inode->is_removed_tree &&
              !values[kRootBucketIndex].Decode<Tombstone>(file.id.allocation_id)) {
     reason = "is a directory whose root bucket is no tombstone";
   } else if (!analysis.owned_blocks.MarkVisited(listing.block)) {
@@ -43,6 +44,9 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
                     fmt::format("it is listed as an orphan, but {}", reason));
     analysis.AddFix(listing.removal);
     co_return Status();
+  }
+  if (IsUnfinishedTree(*inode)) {
+    analysis.removed_trees.emplace_back(file.id, inode->removal.cursor);
   }
   CheckReport& report = analysis.report;
   ++report.orphan_inode_count;

@@ -106,7 +106,11 @@ Task<Status> CheckEpochRecords(Analysis& analysis) {
         has_had_cuts
             ? std::max({record.epoch, min_epoch, backup ? backup->epoch : 0}) + kSkippedEpochCount
             : 0;
-    record = {.epoch = epoch, .last_cancelled_epoch = epoch, .last_unlisted_epoch = epoch};
+    record = {.epoch = epoch,
+              .last_cancelled_epoch = epoch,
+              .last_unlisted_epoch = epoch,
+              .tree_removal_state =
+                  has_had_cuts ? TreeRemovalState::kAnnounced : TreeRemovalState::kDisabled};
     analysis.AddFix(ReplaceRecord(RepairStage::kFixedRecords, addresses.front(), record));
   }
   if (!backup) {

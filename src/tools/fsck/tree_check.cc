@@ -17,7 +17,8 @@ constexpr size_t kBatchSize = 64;
 constexpr RepairStage kTreeStage = RepairStage::kStructure;
 
 bool IsBeingReclaimed(const Inode& inode) {
-  return inode.link_count == 0 && (inode.mode == 0 || !inode.reclaim_cursor.empty());
+  return inode.link_count == 0 &&
+         (inode.mode == 0 || inode.is_removed_tree || !inode.reclaim_cursor.empty());
 }
 
 bool HasAncestor(const PathNode& file, InodeId id) {
@@ -87,6 +88,15 @@ Task<Status> TreeCheck::CheckRoot() {
   }
   CheckParent(root, *inode, id);
   CO_RETURN_IF_ERROR(co_await CheckInode(root, *inode));
+  co_return co_await DrainWork();
+}
+
+Task<Status> TreeCheck::CheckRemovedTrees() {
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      analysis_.removed_trees, kInodeConcurrency, [this](const auto& tree) {
+        return tries_.CheckDirectory(std::make_shared<PathNode>(nullptr, "", tree.first),
+                                     &tree.second);
+      }));
   co_return co_await DrainWork();
 }
 

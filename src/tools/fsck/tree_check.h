@@ -14,6 +14,8 @@ class TreeCheck {
 
   // Checks everything that is reachable from the root.
   Task<Status> CheckRoot();
+  // Checks what is left of Analysis::removed_trees.
+  Task<Status> CheckRemovedTrees();
   // Checks the trees below inodes that have links although no entry seen so far points to them.
   Task<Status> CheckDetached(std::vector<std::pair<InodeId, Inode>> inodes);
   // Reports what only the whole traversal can tell.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/name_hash.h"
+#include "format/tree_removal.h"
 #include "tools/fsck/rebuild_rollback.h"
 #include "tools/fsck/validity.h"
 
@@ -18,9 +19,17 @@ RecordFix MakeEmptyBucketFix(const Analysis& analysis, RecordAddress address) {
   return fix;
 }
 
+std::vector<uint8_t> GetBucketPath(const TrieCheck::BucketPosition& position) {
+  std::vector<uint8_t> path(position.depth);
+  for (size_t depth = 0; depth < path.size(); ++depth) {
+    path[depth] = (position.hash_prefix >> (3 * depth)) % kSectorsPerBlock;
+  }
+  return path;
+}
+
 }  // namespace
 
-Task<Status> TrieCheck::CheckDirectory(Directory directory) {
+Task<Status> TrieCheck::CheckDirectory(Directory directory, const std::vector<uint8_t>* cursor) {
   const InodeId id = directory->id;
   const RecordAddress state_address = id.GetAddress(kDirectoryStateIndex);
   CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
@@ -31,11 +40,17 @@ Task<Status> TrieCheck::CheckDirectory(Directory directory) {
     analysis_.AddFix(ReplaceRecord(kTrieStage, state_address,
                                    DirectoryState{.modification_time = now, .change_time = now}));
   }
-  CheckBucket({std::move(directory), id.GetAddress(kRootBucketIndex)}, values[1]);
+  CheckBucket({.directory = std::move(directory),
+               .address = id.GetAddress(kRootBucketIndex),
+               .cursor = cursor},
+              values[1]);
   co_return Status();
 }
 
 void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& value) {
+  if (position.cursor != nullptr && IsBeforeCursor(GetBucketPath(position), *position.cursor)) {
+    return;
+  }
   const RecordAddress address = position.address;
   if (auto leaf = value.Decode<LeafBucket>(address.allocation_id)) {
     CollectSuccessorLeaf(analysis_, *position.directory, address);
@@ -76,9 +91,10 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
   }
   analysis_.report.used_block_count += analysis_.MarkRecordBlock(*parent.directory, children.block);
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
-    CheckBucket({parent.directory, children.GetAddress(index), parent.depth + 1,
-                 parent.hash_prefix | index << (3 * parent.depth), parent.ancestor_inputs},
-                values[index]);
+    CheckBucket(
+        {parent.directory, children.GetAddress(index), parent.depth + 1,
+         parent.hash_prefix | index << (3 * parent.depth), parent.ancestor_inputs, parent.cursor},
+        values[index]);
   }
   co_return Status();
 }

@@ -20,6 +20,8 @@ class TrieCheck {
     // Three bits per ancestor, from the root up in significance: the index of its child.
     uint64_t hash_prefix = 0;
     std::array<HashInput, kMaxTrieDepth> ancestor_inputs{};
+    // Set for a removed tree.
+    const std::vector<uint8_t>* cursor = nullptr;
   };
   struct TrieItem {
     BucketPosition parent;
@@ -36,7 +38,8 @@ class TrieCheck {
 
   TrieCheck(Analysis& analysis, WorkStack<Item>& work) : analysis_(analysis), work_(work) {}
 
-  Task<Status> CheckDirectory(Directory directory);
+  // Skips the buckets before `cursor`, which must outlive the work.
+  Task<Status> CheckDirectory(Directory directory, const std::vector<uint8_t>* cursor = nullptr);
   Task<Status> CheckTrieBlock(TrieItem item);
   // Plans the removal, and records the name for lost+found.
   void RemoveEntry(const EntryItem& item);

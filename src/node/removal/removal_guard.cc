@@ -1,0 +1,107 @@
+#include "node/removal/removal_guard.h"
+
+#include "base/coverage.h"
+#include "format/tree_removal.h"
+#include "node/versions/removed_directory.h"
+
+namespace diskbound {
+namespace {
+
+InodeId GetRecordOwner(const RecordChange& change) {
+  const RecordAddress address = change.original->address;
+  return {GetContainingBlock(address.sector), address.allocation_id};
+}
+
+// If `transaction` commits, the directory of `file` was linked while the file was open. A remover
+// then finds the file in this node's reports for as long as it stays open.
+void ConfirmHandlesOnCommit(Transaction& transaction, Incarnation incarnation,
+                            std::shared_ptr<File> file) {
+  if (file && file->handle_count > 0 && file->linked_incarnation != incarnation) {
+    transaction.OnEnd([incarnation, close_count = file->last_close_count,
+                       weak_file = std::weak_ptr(file)](Transaction::AttemptResult result) {
+      const std::shared_ptr<File> current = weak_file.lock();
+      if (result == Transaction::AttemptResult::kCommitted && current &&
+          current->last_close_count == close_count) {
+        current->linked_incarnation = incarnation;
+      }
+    });
+  }
+}
+
+}  // namespace
+
+Task<Status> RemovalGuard::PrepareCommit(Session& session, Transaction& transaction) {
+  const Incarnation incarnation = session.GetIncarnation();
+  if (!session.GetRunner().GetEpochGate().HasTreeRemovals()) {
+    transaction.VisitRecords([&](const RecordChange& change) {
+      if (change.changed && change.changed->Is<Inode>()) {
+        ConfirmHandlesOnCommit(transaction, incarnation, files_.FindFile(GetRecordOwner(change)));
+      }
+    });
+    co_return Status();
+  }
+  std::set<InodeId> directories;
+  std::map<InodeId, RecordChange> inodes;
+  transaction.VisitRecords([&](const RecordChange& change) {
+    if (const InodeId id = change.directory != InodeId() ? change.directory : change.owner;
+        id != InodeId()) {
+      directories.insert(id);
+    } else if (change.changed && change.changed->Is<Inode>()) {
+      inodes[GetRecordOwner(change)] = change;
+    }
+  });
+  for (const InodeId id : directories) {
+    if (id != transaction.GetRemovedTree()) {
+      transaction.AddCommitCheck(CheckDirectoryLinked(session, id));
+    }
+  }
+  for (const auto& [id, change] : inodes) {
+    std::shared_ptr<File> file = files_.FindFile(id);
+    if (change.GetOldBody().empty()) {
+      ConfirmHandlesOnCommit(transaction, incarnation, std::move(file));
+      continue;
+    }
+    const Inode inode = DecodeBody<Inode>(change.GetOldBody()).value_or(Inode());
+    const bool adds_link = DecodeBody<Inode>(change.GetNewBody()).value().link_count > 1;
+    // A rename or an unlink has the check of the entry's directory.
+    if (MayBeFreedWithParent(inode) && (directories.empty() || adds_link) &&
+        (!file || file->linked_incarnation != incarnation)) {
+      transaction.AddCommitCheck(CheckFileLinked(session, id, inode.parent));
+      ConfirmHandlesOnCommit(transaction, incarnation, std::move(file));
+    }
+  }
+  co_return Status();
+}
+
+void RemovalGuard::RecordLookup(const EntryName& entry, InodeId id, const Inode& inode) {
+  if (inode.parent != entry.directory && MayBeFreedWithParent(inode)) {
+    misplaced_files_.Insert(id, {entry.directory, entry.name});
+  }
+}
+
+Task<Status> RemovalGuard::CheckDirectoryLinked(Session& session, InodeId id) {
+  // A removal recalls the key, and the commit confirms it.
+  if (directory_keys_.FindKey(id)) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_removed, co_await IsDirectoryRemoved(session.GetReader(), id));
+  if (is_removed) {
+    CountBranch("tree_removal.change_refused");
+    co_return MakeError(ENOENT);
+  }
+  co_return Status();
+}
+
+Task<Status> RemovalGuard::CheckFileLinked(Session& session, InodeId id, InodeId parent) {
+  Status status = co_await CheckDirectoryLinked(session, parent);
+  if (const auto* const found = status ? nullptr : misplaced_files_.Find(id)) {
+    const auto [directory, name] = *found;
+    const Result<Leaf> leaf = co_await trie_.FindLeaf(directory, name, /*allows_cached=*/false);
+    if (leaf && leaf->Find(name) != nullptr && leaf->Find(name)->inode == id) {
+      status = co_await CheckDirectoryLinked(session, directory);
+    }
+  }
+  co_return HasErrorCode(status, ENOENT) ? MakeError(ESTALE) : status;
+}
+
+}  // namespace diskbound

@@ -1,0 +1,37 @@
+// The commit hook that keeps changes out of removed trees.
+#pragma once
+
+#include "node/directory/hash_trie.h"
+#include "node/file/open_files.h"
+#include "node/paths/directory_keys.h"
+
+namespace diskbound {
+
+// The trie blocks and most files of a removed tree are freed with their records unchanged, so a
+// compare-and-write on them still matches. A change of one therefore confirms, once its intent is
+// on the device, that the directory is linked. The remover unlinks the directory before it reads
+// the record, so either the change fails or the remover finds it.
+class RemovalGuard {
+ public:
+  RemovalGuard(HashTrie& trie, DirectoryKeys& directory_keys, OpenFiles& files)
+      : trie_(trie), directory_keys_(directory_keys), files_(files) {}
+
+  // A change of a removed tree's bucket fails with ENOENT, and one of its file with ESTALE. Adds no
+  // check on a volume that has never had a removal.
+  Task<Status> PrepareCommit(Session& session, Transaction& transaction);
+
+  // A repair can move a file without changing it, so its parent says nothing about its removal.
+  void RecordLookup(const EntryName& entry, InodeId id, const Inode& inode);
+
+ private:
+  Task<Status> CheckDirectoryLinked(Session& session, InodeId id);
+  Task<Status> CheckFileLinked(Session& session, InodeId id, InodeId parent);
+
+  HashTrie& trie_;
+  DirectoryKeys& directory_keys_;
+  OpenFiles& files_;
+  // Where lookups have found files with another parent. A miss gives ESTALE, and so a new lookup.
+  BoundedCache<InodeId, std::pair<InodeId, std::string>> misplaced_files_{1024};
+};
+
+}  // namespace diskbound

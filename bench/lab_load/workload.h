@@ -72,6 +72,7 @@ class Workload {
   Task<> RunClosedLoop(LoadNode& node);
   Task<> RunKills();
   Task<> RunSnapshots();
+  Task<> RemoveTileTree();
   Task<> RunReadStreams();
   Task<> RunReadStream(LoadNode& node, std::vector<FileRecord> scenes);
   Task<> RunLister(LoadNode& node);
@@ -93,6 +94,8 @@ class Workload {
   std::discrete_distribution<size_t> directory_distribution_;
   // The directory that has all tiles below it.
   InodeId pyramid_id_;
+  // The top of the tree for Options::removed_tile_count, and then its subdirectories.
+  std::vector<Directory> removed_directories_;
   Directory scene_directory_;
   Directory scratch_directory_;
   std::deque<FileRecord> tiles_;

@@ -5,6 +5,7 @@
 
 #include "testing/simulator/history_checker.h"
 #include "testing/simulator/snapshot_workload.h"
+#include "testing/simulator/tree_workload.h"
 
 namespace diskbound {
 namespace {
@@ -32,7 +33,8 @@ class FinalCheck {
     RETURN_IF_ERROR(ReadTree(cluster_.GetRoot()));
     RETURN_IF_ERROR(CheckHistory(cluster_.GetHistory()));
     ASSIGN_OR_RETURN(const CheckReport report, cluster_.CheckVolumeCopy(/*verify_data=*/true));
-    if (report.used_inode_count != inodes_.size()) {
+    if (report.used_inode_count < inodes_.size() ||
+        (report.used_inode_count > inodes_.size() && !cluster_.GetHistory().removes_trees)) {
       return MakeError(EPROTO, "fsck counts {} inodes, and listings {}", report.used_inode_count,
                        inodes_.size());
     }
@@ -205,6 +207,9 @@ class FinalCheck {
   Status WaitForReclamation() {
     const Instant deadline = world_.Now() + kReclamationTimeout * cluster_.GetLeasePeriod();
     for (Duration interval = cluster_.GetLeasePeriod() / 3;; interval += interval / 4) {
+      if (cluster_.GetHistory().removes_trees) {
+        RemoveTreeWorkloadEntries(cluster_, ChooseNode());
+      }
       world_.RunFor(interval);
       RETURN_IF_ERROR(cluster_.GetStatus());
       ASSIGN_OR_RETURN(const CheckReport report, cluster_.CheckVolumeCopy());

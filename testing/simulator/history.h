@@ -254,6 +254,7 @@ struct History {
   bool supports_drain = true;
   bool uses_read_leases = true;
   bool uses_snapshots = false;
+  bool removes_trees = false;
   // Whether the volume has many more groups than the nodes' pools take.
   bool has_spare_groups = true;
   // In order of invocation.

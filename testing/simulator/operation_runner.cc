@@ -5,6 +5,7 @@
 
 #include "base/peer_wait.h"
 #include "testing/simulator/publish_runner.h"
+#include "testing/simulator/tree_workload.h"
 
 namespace diskbound {
 namespace {
@@ -66,6 +67,7 @@ Task<Status> RunOperation(Filesystem& filesystem, Operation& operation) {
     case kList: {
       CO_ASSIGN_OR_RETURN(const auto listing, co_await filesystem.ListDirectory(caller, inode));
       operation.listing = *listing;
+      std::erase_if(operation.listing.entries, IsTreeWorkloadEntry);
       break;
     }
     case kGetAttributes:

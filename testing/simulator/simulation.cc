@@ -30,6 +30,8 @@ SimulatedClusterOptions GenerateOptions(Random& random, bool is_nearly_full) {
   // A copy of `random` leaves the other choices of each seed as they are.
   options.uses_read_leases = Random(Random(random).Generate()).GenerateBool(0.7);
   options.uses_snapshots = Random(Random(random).Generate() + 1).GenerateBool(0.3);
+  options.removes_trees =
+      !is_nearly_full && Random(Random(random).Generate() + 2).GenerateBool(0.25);
 
   LunOptions& lun = options.lun;
   lun.has_reservations = random.GenerateBool(0.5);
@@ -130,6 +132,10 @@ class Simulation {
                        workload_->FillVolume(random_.GenerateLogarithmic(16, 400)));
       RETURN_IF_ERROR(cluster_.WaitUntil([&] { return is_filled->has_value(); },
                                          20 * cluster_.GetLeasePeriod(), "the volume to fill"));
+    }
+    if (options_.removes_trees) {
+      CountBranch("run.removes_trees");
+      world_.Run(*cluster_.GetNode(0).process, workload_->CreateTrees());
     }
     workload_->SchedulePhases();
     return {};

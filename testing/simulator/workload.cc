@@ -80,6 +80,9 @@ Task<> Workload::RunClients(size_t node_index) {
   if (cluster_.GetHistory().uses_snapshots) {
     clients.push_back(RunSnapshotClient(node_index));
   }
+  if (constexpr size_t kMaxTreeClientCount = 4; trees_ && node_index < kMaxTreeClientCount) {
+    clients.push_back(RunTreeClient(node_index));
+  }
   co_await WhenAll(std::move(clients));
   if (const auto remount = remount_downtimes_.extract(node_index)) {
     co_await cluster_.Unmount(node_index);
@@ -153,6 +156,16 @@ Task<> Workload::RunSnapshotClient(size_t node_index) {
       }
       co_await RunSnapshotOperation(cluster_, node_index, random_);
     }
+  }
+}
+
+// A removal takes several heartbeats, so its calls also run between the phases.
+Task<> Workload::RunTreeClient(size_t node_index) {
+  const Duration lease_period = cluster_.GetLeasePeriod();
+  while (!is_stopped_ && !remount_downtimes_.contains(node_index)) {
+    co_await trees_->RunOperation(node_index);
+    co_await cluster_.GetNode(node_index)
+        .process->Sleep(random_.GenerateDuration(lease_period / 500, lease_period / 3));
   }
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "testing/simulator/request_generator.h"
-#include "testing/simulator/simulated_cluster.h"
+#include "testing/simulator/tree_workload.h"
 
 namespace diskbound {
 
@@ -17,6 +17,8 @@ class Workload {
 
   // Creates files on node 0 until only about `free_block_count` blocks are left.
   Task<> FillVolume(uint64_t free_block_count);
+  // Adds a TreeWorkload. Runs on node 0.
+  Task<> CreateTrees() { return trees_.emplace(cluster_).CreateTrees(); }
   // The first phase starts now.
   void SchedulePhases();
   // Makes the clients return after their running operations.
@@ -40,6 +42,7 @@ class Workload {
 
   Task<> RunClient(size_t node_index);
   Task<> RunSnapshotClient(size_t node_index);
+  Task<> RunTreeClient(size_t node_index);
   Task<> RunRandomOperation(Client& client);
   Task<> PublishFile(Client& client);
   Task<> PublishBatch(Client& client);
@@ -60,6 +63,7 @@ class Workload {
   Random random_;
   const WorkloadOptions options_;
   RequestGenerator generator_;
+  std::optional<TreeWorkload> trees_;
   std::vector<Instant> phase_starts_;
   double operations_per_client_phase_ = 0;
   std::map<InodeId, FileState> file_states_;

@@ -100,7 +100,7 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 437);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
-  EXPECT_EQ(MeasureEncoding(EpochRecord{.last_unlisted_epoch = UINT32_MAX}), 14);
+  EXPECT_EQ(MeasureEncoding(EpochRecord{.tree_removal_state = TreeRemovalState::kEnabled}), 15);
   EXPECT_EQ(
       MeasureEncoding(ScrubResult{.path_hash = UINT64_MAX,
                                   .position = std::string(ScrubResult::kMaxPositionSize, 'p')}),

@@ -1,0 +1,172 @@
+// Filesystem::RemoveTree, and the task that empties removed trees.
+#include "support/project_fixture.h"
+
+namespace diskbound {
+namespace {
+
+class RemoveTreeTest : public ProjectFixture {
+ protected:
+  // Creates `path` with two subdirectories. Each of the three has `count` files.
+  Tree CreateTree(const std::string& path, size_t count = 3) {
+    Tree tree = {{"a/", "directory"}, {"a/b/", "directory"}};
+    MakeDirectories({path, path + "/a", path + "/a/b"});
+    for (const char* prefix : {"", "a/", "a/b/"}) {
+      for (size_t index = 0; index < count; ++index) {
+        const std::string name = prefix + std::to_string(index);
+        WriteFile(path + "/" + name, tree[name] = name);
+      }
+    }
+    return tree;
+  }
+  int RemoveTree(const std::string& path, const Credentials& caller = {}) {
+    return RunForErrno(first_.RemoveTree(caller, GetEntry(path)));
+  }
+  void ChangeAttributes(const std::string& path, const AttributeChanges& changes) {
+    CHECK(Run(first_.SetAttributes(root_, GetId(path), changes)));
+  }
+  // Makes `user_` the owner of the directories of the tree "home/t".
+  void CreateUserTree() {
+    MakeDirectories({"home"});
+    CreateTree("home/t");
+    for (const char* path : {"home", "home/t", "home/t/a", "home/t/a/b"}) {
+      ChangeAttributes(path, {.uid = user_.uid});
+    }
+  }
+  void ExpectInodeCount(uint64_t count) {
+    WaitForReclamation();
+    const CheckReport report = CheckVolume();
+    EXPECT_EQ(report.used_inode_count, count);
+    EXPECT_EQ(report.orphan_inode_count, 0);
+  }
+
+  const Credentials user_ = {.uid = 7, .gid = 7};
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, RemoveTreeTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(RemoveTreeTest, FreesEveryBlockAndStaysConsistentMeanwhile) {
+  CreateTree("t", 100);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  EXPECT_TRUE(HasErrorCode(LookUpPath(second_, "t"), ENOENT));
+  for (int count = 0; count < 20; ++count) {
+    world_.RunFor(kLeasePeriod / 20);
+    CheckVolume();
+  }
+  ExpectInodeCount(0);
+  EXPECT_EQ(CheckVolume().used_block_count, 0);
+}
+
+TEST_P(RemoveTreeTest, PeerFinishesAfterAnUnmount) {
+  CreateTree("t");
+  ASSERT_EQ(RemoveTree("t"), 0);
+  ASSERT_OK(Run(first_.Unmount()));
+  ExpectInodeCount(0);
+}
+
+TEST_P(RemoveTreeTest, OpenAndLinkedFilesSurvive) {
+  CreateTree("t");
+  ASSERT_OK(Run(first_.Link(root_, GetId("t/a/0"), MakeName("link"))));
+  const FileHandle handle = Run(second_.Open(root_, GetId("t/a/1"), O_RDWR)).value();
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  EXPECT_EQ(CheckVolume().orphan_inode_count, 1);
+  EXPECT_EQ(LookUpPath(second_, "link")->link_count, 1);
+  EXPECT_OK(Run(Append(second_, handle, "more")));
+  EXPECT_OK(Run(second_.Sync(handle)));
+  second_.Release(handle);
+  ExpectInodeCount(1);
+}
+
+TEST_P(RemoveTreeTest, FreedFilesAndBucketsRefuseChanges) {
+  CreateTree("t", 40);
+  const InodeId file = LookUpPath(second_, "t/0")->id;
+  const InodeId directory = GetId("t");
+  ASSERT_EQ(RemoveTree("t"), 0);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(RunForErrno(second_.Link(root_, file, MakeName("link"))), ESTALE);
+    EXPECT_EQ(RunForErrno(second_.SetAttributes(root_, file, {.size = 0})), ESTALE);
+    WaitForReclamation();
+  }
+  // The node has cached the directory's inode and this leaf.
+  EXPECT_EQ(RunForErrno(second_.Unlink(root_, {directory, "0"})), ENOENT);
+  ExpectInodeCount(0);
+}
+
+TEST_P(RemoveTreeTest, UserNeedsThePermissionsOfOrdinaryCalls) {
+  CreateUserTree();
+  EXPECT_EQ(RemoveTree("home", user_), EACCES);
+  EXPECT_EQ(RemoveTree("home/t/0", user_), ENOTDIR);
+  ChangeAttributes("home/t/a/b", {.uid = 8});
+  EXPECT_EQ(RemoveTree("home/t", user_), EACCES);
+  ChangeAttributes("home/t/a/b", {.mode = 01777});
+  EXPECT_EQ(RemoveTree("home/t", user_), EPERM);
+  ChangeAttributes("home/t/a/b", {.mode = 0777});
+  ChangeAttributes("home/t/a/b/1", {.flags = ProtectionFlags{.is_immutable = true}});
+  EXPECT_EQ(RemoveTree("home/t"), EPERM);
+  ChangeAttributes("home/t/a/b/1", {.flags = ProtectionFlags()});
+  MakeDirectories({"home/t/empty"});
+  EXPECT_EQ(RemoveTree("home/t", user_), 0);
+  ExpectInodeCount(1);
+}
+
+TEST_P(RemoveTreeTest, WhatIsProtectedLaterMovesToLostAndFound) {
+  CreateUserTree();
+  const InodeId directory = GetId("home/t/a/b");
+  const InodeId file = GetId("home/t/a/0");
+  ASSERT_EQ(RemoveTree("home/t", user_), 0);
+  ASSERT_OK(Run(second_.SetAttributes(root_, directory, {.uid = 8})));
+  ASSERT_OK(
+      Run(second_.SetAttributes(root_, file, {.flags = ProtectionFlags{.is_immutable = true}})));
+  ExpectInodeCount(7);
+  EXPECT_OK(LookUpPath(second_, fmt::format("lost+found/unremoved-{}/2", directory.block)));
+  EXPECT_OK(LookUpPath(second_, fmt::format("lost+found/unremoved-{}", file.block)));
+}
+
+TEST_P(RemoveTreeTest, DamagedInodeDoesNotStopTheRemoval) {
+  CreateTree("t");
+  const InodeId file = GetId("t/a/0");
+  world_.RunFor(kLeasePeriod);
+  lun_.GetStore().Write(file.GetAddress().sector, Bytes(kSectorSize));
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  EXPECT_EQ(Run(second_.ListDirectory(root_, GetId("lost+found"))).value()->entries.at(0).name,
+            fmt::format("damaged-{}", file.block));
+  EXPECT_EQ(Run(second_.GetSpaceStatistics())->inode_count, 3);
+}
+
+TEST_P(RemoveTreeTest, ProjectsAreRefused) {
+  CreateTree("t");
+  MakeProjects({"t/a/p"});
+  EXPECT_EQ(RemoveTree("t"), EBUSY);
+  EXPECT_EQ(RemoveTree("t/a/p"), EBUSY);
+}
+
+TEST_P(RemoveTreeTest, OnlyTheSnapshotsOfItsProjectRetainATree) {
+  MakeProjects({"p", "q"});
+  const Tree tree = CreateTree("p/t", 40);
+  CreateTree("q/t", 40);
+  TakeSnapshot("p", "s");
+  ASSERT_EQ(RemoveTree("q/t"), 0);
+  ExpectInodeCount(2 + 1 + tree.size());
+  ASSERT_EQ(RemoveTree("p/t"), 0);
+  WaitForReclamation();
+  CreateTree("q/t", 40);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s/t"), tree);
+  ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+  ExpectInodeCount(2 + 1 + tree.size());
+}
+
+TEST_P(RemoveTreeTest, WorksOnAFullVolume) {
+  CreateTree("t", 100);
+  const OpenedFile file = Run(first_.Create(root_, MakeName("filler"), 0644, O_WRONLY)).value();
+  for (const size_t size : {size_t{1} << 20, kBlockSize}) {
+    while (Run(first_.Write(root_, file.handle, std::nullopt, Bytes(size)))) {
+    }
+  }
+  ASSERT_OK(Run(first_.Sync(file.handle)));
+  first_.Release(file.handle);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  ExpectInodeCount(1);
+}
+
+}  // namespace
+}  // namespace diskbound

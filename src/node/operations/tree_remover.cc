@@ -363,7 +363,7 @@ class TreeRemover {
           }
           co_return session_.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
         }));
-    std::ranges::stable_sort(others, {}, &TreeEntry::leaf);
+    std::ranges::sort(others, {}, &TreeEntry::leaf);
     for (std::span<const TreeEntry> rest = others; !rest.empty();) {
       CO_ASSIGN_OR_RETURN(size_t count, co_await UnlinkEntries(step, rest));
       if (count == 0) {

@@ -70,8 +70,8 @@ TEST_P(RemoveTreeTest, OpenAndLinkedFilesSurvive) {
   WaitForReclamation();
   EXPECT_EQ(CheckVolume().orphan_inode_count, 1);
   EXPECT_EQ(LookUpPath(second_, "link")->link_count, 1);
-  EXPECT_OK(Run(Append(second_, handle, "more")));
-  EXPECT_OK(Run(second_.Sync(handle)));
+  ASSERT_OK(Run(Append(second_, handle, "more")));
+  ASSERT_OK(Run(second_.Sync(handle)));
   second_.Release(handle);
   ExpectInodeCount(1);
 }
@@ -117,8 +117,8 @@ TEST_P(RemoveTreeTest, WhatIsProtectedLaterMovesToLostAndFound) {
   ASSERT_OK(
       Run(second_.SetAttributes(root_, file, {.flags = ProtectionFlags{.is_immutable = true}})));
   ExpectInodeCount(7);
-  EXPECT_OK(LookUpPath(second_, fmt::format("lost+found/unremoved-{}/2", directory.block)));
-  EXPECT_OK(LookUpPath(second_, fmt::format("lost+found/unremoved-{}", file.block)));
+  ASSERT_OK(LookUpPath(second_, fmt::format("lost+found/unremoved-{}/2", directory.block)));
+  ASSERT_OK(LookUpPath(second_, fmt::format("lost+found/unremoved-{}", file.block)));
 }
 
 TEST_P(RemoveTreeTest, DamagedInodeDoesNotStopTheRemoval) {

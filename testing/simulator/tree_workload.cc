@@ -67,8 +67,10 @@ Task<> TreeWorkload::CreateTrees() {
   destination_ = (co_await CreateDirectory(filesystem, top_)).value();
   directories_.clear();
   for (int count = 0; count < 2; ++count) {
-    CHECK(co_await CreateTree(filesystem, top_, /*depth=*/2));
+    // The smallest volumes can fill.
+    std::ignore = co_await CreateTree(filesystem, top_, /*depth=*/2);
   }
+  CHECK(!files_.empty());
 }
 
 Task<Status> TreeWorkload::UseOpenFile(size_t node_index, KnownInode directory) {

@@ -28,7 +28,7 @@ constexpr size_t kMaxBatchDirectoryCount = 128;
 constexpr size_t kMinBatchFileCount = 64;
 constexpr size_t kMaxStepEntryCount = 4096;
 constexpr size_t kStepConcurrency = 8;
-constexpr size_t kInodeReadConcurrency = 64;
+constexpr size_t kInodeReadConcurrency = 128;
 // Each may add an orphan and a copy to the allocation log.
 constexpr size_t kMaxUnlinkCount = Journal::kMaxOrphanCount / 2;
 

@@ -16,7 +16,7 @@ enum class Operation : uint32_t {
 };
 
 // Takes the name of a subdirectory for Filesystem::RemoveTree, without an encoding.
-inline constexpr auto kRemoveTree = Operation{0x400};
+inline constexpr auto kRemoveTree = Operation{0x500};
 
 // An ioctl's argument must be smaller than 16 KiB.
 struct Message {

@@ -15,6 +15,7 @@ Task<Result<Bytes>> RemoveTree(Request& request, InodeId directory, Bytes argume
 AdminHandlers CreateAdminHandlers() {
   AdminHandlers handlers;
   handlers[admin_protocol::kRemoveTree] = {.run = RemoveTree, .changes_volume = true};
+  AddBackupHandlers(handlers);
   AddProjectHandlers(handlers);
   return handlers;
 }

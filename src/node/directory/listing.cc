@@ -16,8 +16,11 @@
 namespace diskbound {
 namespace {
 
-// The reads that a pass has in flight at most.
+// The reads that a pass has in flight at most, unless it would take more than kMaxRoundTripCount
+// round trips. Two passes must fit in one pause of the writers.
 constexpr size_t kConcurrency = 128;
+constexpr size_t kMaxConcurrency = 1024;
+constexpr size_t kMaxRoundTripCount = 512;
 
 // The largest pass that is retained for the next listing. A block takes 1 to 5 kB.
 constexpr size_t kMaxRetainedBlockCount = 8192;
@@ -39,7 +42,6 @@ Result<ListingPass> BuildCachedPass(RecordReader& reader, InodeId directory) {
       RETURN_IF_ERROR(add_cached(subtree.children.GetAddress(index), subtree.path));
     }
   }
-  std::ranges::sort(pass.leaves);
   return pass;
 }
 
@@ -77,7 +79,7 @@ class Lister {
     const ListingPass& expected = cached.missing.empty() ? cached : last;
     CO_ASSIGN_OR_RETURN(ListingPass previous,
                         co_await ReadPass(expected.subtrees, last.resolved_blocks));
-    if (previous.leaves.size() == 1 && !previous.has_resolved_entries &&
+    if (previous.leaves.count == 1 && !previous.has_resolved_entries &&
         previous.Confirms(previous)) {
       co_return previous;
     }
@@ -88,7 +90,6 @@ class Lister {
     int retry_count = 0;
     Instant next_request_time = runtime_.Now();
     for (Backoff backoff(runner_.GetVolume(), /*max_factor=*/1);;) {
-      previous.bodies.clear();
       // Only a descent from the root tells a merged bucket from a damaged one.
       if (!previous.missing.empty()) {
         previous.subtrees.clear();
@@ -189,8 +190,6 @@ class Lister {
   Task<Result<ListingPass>> ReadPass(const std::deque<Subtree>& expected,
                                      const ResolvedBlocks& known_blocks) {
     ListingPass pass;
-    pass.leaves.reserve(expected.size() * kSectorsPerBlock);
-    pass.bodies.reserve(expected.size() * kSectorsPerBlock);
     pass.resolved_blocks.reserve(expected.size());
     const auto [root_status, status] =
         co_await WhenBoth(ReadRoot(pass), ReadSubtrees(expected, known_blocks, pass));
@@ -215,7 +214,6 @@ class Lister {
     if (!old_intents_ && pass.missing.empty()) {
       old_intents_ = pass.pending_intents;
     }
-    std::ranges::sort(pass.leaves);
     co_return pass;
   }
 
@@ -232,7 +230,8 @@ class Lister {
   Task<Status> ReadSubtrees(const std::deque<Subtree>& subtrees, const ResolvedBlocks& known_blocks,
                             ListingPass& pass) {
     return ForEachConcurrently(
-        subtrees, kConcurrency, [this, &known_blocks, &pass](const Subtree& subtree) {
+        subtrees, std::clamp(subtrees.size() / kMaxRoundTripCount, kConcurrency, kMaxConcurrency),
+        [this, &known_blocks, &pass](const Subtree& subtree) {
           const auto known = known_blocks.find(subtree.children);
           return ReadSubtree(subtree, known != known_blocks.end() ? known->second : nullptr, pass);
         });
@@ -277,11 +276,8 @@ class Lister {
   Status AddDecidedBucket(const RecordVersionPointer& bucket,
                           const std::vector<RecordAddress>& ancestors, ListingPass& pass) {
     runner_.GetReader().CacheRecord(bucket);
-    pass.CollectResolvedBucket(bucket);
-    if (bucket->Is<LeafBucket>()) {
-      pass.bodies.emplace_back(bucket->address.sector, std::make_shared<const Bytes>(bucket->body));
-      pass.has_resolved_entries |= bucket->has_resolved_entries;
-    }
+    pass.CollectBucket(bucket);
+    pass.has_resolved_entries |= bucket->Is<LeafBucket>() && bucket->has_resolved_entries;
     return pass.AddBucket(*bucket, ancestors);
   }
 
@@ -313,17 +309,8 @@ Task<Result<std::vector<DirectoryEntry>>> ReadEntries(Session& session, HashTrie
   for (const std::vector<RecordAddress>& path : pass->mergeable) {
     runner.GetTasks().Spawn(MergeEmptyBuckets(session, path));
   }
-  std::ranges::sort(pass->bodies, {}, [](const auto& element) { return element.first; });
-  std::vector<DirectoryEntry> entries;
-  for (const auto& [sector, body] : std::exchange(pass->bodies, {})) {
-    std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(*body);
-    if (!leaf) {
-      co_return ReportDamage(sector, "invalid directory bucket");
-    }
-    for (DirectoryEntry& entry : leaf->entries) {
-      entries.emplace_back(std::move(entry)).intent = {};
-    }
-  }
+  CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
+                      co_await pass->DecodeEntries(runner.GetRuntime()));
   // A smaller directory takes one round trip for a pass, and little time in the record cache.
   if (pass->subtrees.size() > kConcurrency && pass->subtrees.size() <= kMaxRetainedBlockCount) {
     trie.SetLastPass(directory, std::make_shared<const ListingPass>(std::move(*pass)));

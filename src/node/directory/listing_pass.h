@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/numeric/int128.h>
 
 #include <deque>
 #include <set>
@@ -17,24 +18,36 @@ struct Subtree {
   BlockPointer children;
 };
 
+// Identifies a set of leaves by their sectors, stamps and remaining deferred intents, which stand
+// for one value each.
+struct LeafSummary {
+  bool operator==(const LeafSummary&) const = default;
+  void AddLeaf(const RecordVersion& leaf);
+
+  uint64_t count = 0;
+  // The sum of the leaves' hashes, so their order does not matter.
+  absl::uint128 digest = 0;
+};
+
 // A block of valid buckets without undecided intents. A read of the same images has the same
 // values, so it needs neither decoding nor the record cache.
 struct ResolvedBlock {
-  struct Bucket {
-    Stamp stamp;
-    Bytes body;
-    bool is_leaf = false;
-  };
-
   [[nodiscard]] bool HasImages(std::span<const Sector> images) const;
+  [[nodiscard]] Bytes GetBody(size_t index) const {
+    return {bodies.begin() + offsets.at(index), bodies.begin() + offsets.at(index + 1)};
+  }
 
+  LeafSummary leaves;
   // Of the images.
   uint64_t digest = 0;
   // All buckets are empty leaves.
   bool is_empty = true;
   // RecordVersion::has_resolved_entries of any leaf.
   bool has_resolved_entries = false;
-  std::array<Bucket, kSectorsPerBlock> buckets;
+  std::array<bool, kSectorsPerBlock> is_leaf{};
+  // Where each bucket starts in `bodies`, and where the last ends.
+  std::array<uint16_t, kSectorsPerBlock + 1> offsets{};
+  Bytes bodies;
 };
 
 using ResolvedBlocks = absl::flat_hash_map<BlockPointer, std::shared_ptr<const ResolvedBlock>>;
@@ -46,8 +59,11 @@ struct ListingPass {
   Status AddBucket(const RecordVersion& bucket, const std::vector<RecordAddress>& ancestors);
   Status AddBlock(const Subtree& subtree, const std::shared_ptr<const ResolvedBlock>& block);
 
-  // Adds the block of `bucket` to `resolved_blocks` once all of its buckets qualify.
-  void CollectResolvedBucket(const RecordVersionPointer& bucket);
+  // Keeps `bucket` for DecodeEntries. Moves its block to `resolved_blocks` once all of its buckets
+  // qualify.
+  void CollectBucket(const RecordVersionPointer& bucket);
+  // Returns the entries in the order of their sectors. Lets other tasks run meanwhile.
+  [[nodiscard]] Task<Result<std::vector<DirectoryEntry>>> DecodeEntries(Runtime& runtime) const;
 
   // If `earlier` was complete before this pass began, equality shows that every leaf had its value
   // at that instant. The age of `earlier` does not matter, because an image never repeats.
@@ -56,9 +72,7 @@ struct ListingPass {
            unknown_intents.empty();
   }
 
-  // The sector, the stamp and the remaining deferred intents of each leaf, sorted. They stand for
-  // one value.
-  std::vector<std::tuple<SectorNumber, Stamp, std::vector<Stamp>>> leaves;
+  LeafSummary leaves;
   // The leaves with deferred intents, which are added once their journals have been read.
   std::vector<RecordVersionPointer> undecided_leaves;
   // The deferred intents that were pending after the last read of a bucket, the latest first.
@@ -67,8 +81,6 @@ struct ListingPass {
   std::vector<Stamp> unknown_intents;
   // RecordVersion::has_resolved_entries of any leaf.
   bool has_resolved_entries = false;
-  // The sector and the body of each leaf, unsorted. They are decoded only if the pass is the last.
-  std::vector<std::pair<SectorNumber, std::shared_ptr<const Bytes>>> bodies;
   // Addresses that held no bucket.
   std::vector<RecordAddress> missing;
   // One for each interior bucket.

@@ -211,6 +211,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1523: a line in a log that 64 nodes have open took 263 compare-and-writes](bug-1523-shared-log-costs-caws.md)
 - [Bug 1526: a dead reader of 10,000 files stalled unrelated writers](bug-1526-dead-reader.md)
 - [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
+- [1550: a listing of 10 million entries times out beside writers](bug-1550-large-listing.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)

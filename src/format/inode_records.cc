@@ -28,7 +28,7 @@ void VisitFlags(Encoder& encoder, const Inode& inode) {
 void VisitFlags(Decoder& decoder, Inode& inode) {
   InodeFlagBits bits = 0;
   decoder(bits);
-  for (bool Inode::*const flag : kInodeFlags) {
+  for (bool Inode::* const flag : kInodeFlags) {
     inode.*flag = (bits & 1) != 0;
     bits >>= 1;
   }
@@ -147,7 +147,7 @@ void LeafBucket::RemoveInPlace(size_t index, uint32_t epoch) {
 
 std::vector<Attachment> ListAttachments(const Inode& inode) {
   std::vector<Attachment> attachments;
-  for (Attachment Inode::*const field : kAttachmentFields) {
+  for (Attachment Inode::* const field : kAttachmentFields) {
     if ((inode.*field).block != kNoBlock) {
       attachments.push_back(inode.*field);
     }

@@ -82,7 +82,9 @@ def check_snapshot_keeps_a_removed_tree(cluster):
     )
     run_diskbound(cluster, "snapshot", "create", f"{root}/p@t")
     changes = run_diskbound(cluster, "snapshot", "diff", f"{root}/p@s", f"{root}/p@t")
-    expect_true("t" in changes.replace("/", " ").split(), f"the changes are {changes!r}")
+    expect_true(
+        "t" in changes.replace("/", " ").split(), f"the changes are {changes!r}"
+    )
     expect_equal(read_tree(f"{root}/p/.snapshots/s"), expected, "the snapshot")
     expect_equal(read_file(f"{root}/p/.snapshots/s/t/a/7"), b"7", "a retained file")
     expect_clean_volume(cluster)

@@ -148,7 +148,8 @@ Task<Result<std::vector<InodeBlock>>> TakeFromRetention(TransactionRunner& runne
     }
     Result<Inode> node = version ? DecodeListNode(**version) : tl::unexpected(version.error());
     if (!node && count == 0) {
-      CO_RETURN_IF_ERROR(co_await runner.GetEpochGate().RecordUnlistedChange(transaction.GetEpoch()));
+      CO_RETURN_IF_ERROR(
+          co_await runner.GetEpochGate().RecordUnlistedChange(transaction.GetEpoch()));
       // The commit shows that no peer has taken the node.
       transaction.OnEnd([error = node.error()](Transaction::AttemptResult result) {
         if (result == Transaction::AttemptResult::kCommitted) {

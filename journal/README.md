@@ -127,6 +127,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Thin LUNs: preferred regions and trim](thin-luns.md)
 - [Fencing a paused tool](tool-fencing.md)
 - [Operator tools and unreadable sectors](tools-and-medium-errors.md)
+- [Tree removal](tree-removal.md)
 - [Listings, tree walks and gdal2tiles](tree-walks.md)
 - [Making umount wait for the node](umount-wait.md)
 - [Open files of a node that has not reported them](unreported-opens.md)

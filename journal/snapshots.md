@@ -35,4 +35,13 @@ retention each second are five CAWs beside 39. So copies wait for a full allocat
 
 ## Measurements
 
-MEASUREMENTS
+`lab_load --ingest-mb 0` on the modest profile: 64 nodes publish 556 tiles/s in virtual time. Without a snapshot, a tile takes 4.5 CAWs, and the
+p99 is 16.1 to 16.8 ms.
+
+| further options | creation | CAWs per tile | p99 |
+| --- | --- | --- | --- |
+| `--initial-tiles 64000 --duration 80 --snapshot-period 40` | 43 and 47 ms | 4.65 (+3%) | 19.0 ms |
+| `--initial-tiles 300000 --warmup 40 --snapshot-period 80`, the first 40 s | 50 ms | 4.71 (+4.7%) | 18.0 ms |
+| the same, the next 40 s | | 4.64 (+3%) | 17.8 ms |
+
+2,650 seeds passed with snapshots in each. Not measured: a cut at full speed or beside a dead node, and more than 300 unlinks on a full volume.

@@ -1,4 +1,5 @@
 // The addresses and sizes of the volume-level records.
+#include "format/event_records.h"
 #include "format/reserved_records.h"
 #include "format/scrub_records.h"
 #include "format/slot_area.h"
@@ -75,7 +76,7 @@ TEST(VolumeLayoutTest, UpgradeFindsABackupAreaForEverySizeOfThePadding) {
         ASSERT_TRUE(
             contains_area(current.GetPaddingSector(), GetSecondCopySector(current)) ||
             contains_area(
-                GetEventListAddress(current, last, current.event_record_count - 1).sector + 1,
+                GetEventRecordAddress(current, last, current.event_record_count - 1).sector + 1,
                 current.GetOpenListAddress(last, current.open_record_count).sector));
       }
     }
@@ -99,7 +100,7 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 437);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
-  EXPECT_EQ(MeasureEncoding(EpochRecord{.last_unlisted_epoch = UINT32_MAX}), 14);
+  EXPECT_EQ(MeasureEncoding(EpochRecord{.tree_removal_state = TreeRemovalState::kEnabled}), 15);
   EXPECT_EQ(
       MeasureEncoding(ScrubResult{.path_hash = UINT64_MAX,
                                   .position = std::string(ScrubResult::kMaxPositionSize, 'p')}),
@@ -108,7 +109,11 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   summary.full_bits.fill(UINT8_MAX);
   EXPECT_EQ(MeasureEncoding(summary), 449);
   const NodeEvent event = {.message = std::string(NodeEvent::kMaxMessageSize, 'm')};
-  EXPECT_EQ(MeasureEncoding(EventList{.events = {event}}), 279);
+  EXPECT_EQ(MeasureEncoding(EventList{.node_name = slot.node_name, .events = {event}}), 339);
+  EXPECT_EQ(MeasureEncoding(NodeReport{.release = std::string(NodeReport::kMaxReleaseSize, 'r'),
+                                       .options = std::string(NodeReport::kMaxOptionsSize, 'o'),
+                                       .last_error = event}),
+            464);
 }
 
 class AdjacentDamageTest : public FencingModeTest {

@@ -5,11 +5,11 @@
 #include <sys/file.h>
 
 #include "base/repair_protocol.h"
+#include "format/snapshot_ids.h"
 #include "frontend/dentries/fifo_permission.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
 #include "frontend/kernel/inode_pruning.h"
-#include "node/api/snapshot_ids.h"
 
 namespace diskbound {
 namespace {

@@ -60,3 +60,18 @@ The design's read-back of received files was not built. Each block has a checksu
 The client library publishes one file per transaction, 16 at a time, which gave 2,300 files/s on modest. [Groups had lost](one-transaction-publish.md#a-wrong-guess-several-files-per-transaction)
 because nodes conflicted, but a restore has no competitor. So consecutive new files with attributes now share a transaction, up to 64 or 2 MiB, with one group
 at a time per directory. After two attempts, for an existing name, or if its leaves need more copies than a journal can list, a group falls back to single files.
+
+## Results
+
+`bench/backup` on modest, three runs, a unity build without PGO, on 32 cores at a load of 90 to 500. The targets are missed there, and an idle machine is unmeasured.
+
+| | measured | target |
+| --- | --- | --- |
+| send, 20,000 tiles | 7,400, 9,800 and 5,100 files/s | 10,000 |
+| receive, with groups | 4,000, 4,300 and 3,700 files/s | 5,000 |
+| send, 2 GB of scenes | 132, 167 and 224 MB/s | 400, for a tape drive |
+| receive | 164, 221 and 212 MB/s | 400 |
+
+The client library published the same tiles one per transaction at 2,000 files/s. The node took 100 to 145 µs of CPU per sent tile, including its polling, and 43% of that in
+the kernel: a reply has at most 16,000 bytes, so a tile takes two. BLAKE2b took 1.6 s per GB, which is half of a receive of scenes. `dd` read a scene of the snapshot at 390 MB/s under the same load.
+Larger replies and a parallel hash are the next steps.

@@ -302,6 +302,18 @@ class ContentsTest(BackupTestCase):
                 [name for name in snapshots if snapshots[name]["is_send_base"]], ["4"]
             )
 
+    def test_tree_that_remove_tree_has_detached_is_removed(self):
+        os.makedirs(self.source / "a/tree/inner")
+        for name in "a/tree/inner/file", "a/tree/moved", "a/kept":
+            write_file(self.source / name, name.encode())
+        os.link(self.source / "a/kept", self.source / "a/tree/link")
+        self.back_up("1")
+        os.rename(self.source / "a/tree/moved", self.source / "moved")
+        write_at(self.source / "a/tree/inner/file", 0, b"changed")
+        run_command("remove-tree", self.source / "a/tree")
+        self.back_up("2", "1")
+        self.assertEqual(self.process.stderr, b"")
+
     def test_other_user_needs_the_permissions_of_ordinary_calls(self):
         os.makedirs(self.source / "read-only/moved")
         write_file(self.source / "read-only/file", b"1")

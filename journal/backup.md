@@ -63,7 +63,8 @@ at a time per directory. After two attempts, for an existing name, or if its lea
 
 ## Results
 
-`bench/backup` on modest, three runs, a unity build without PGO, on 32 cores at a load of 90 to 500. The targets are missed there, and an idle machine is unmeasured.
+`bench/backup` on modest, three runs, a unity build without PGO, on 32 cores at a load of 90 to 500. The targets are missed there. On an idle 32-core AMD EPYC, scenes went out at 518, 484 and 407 MB/s,
+and in at 305, 268 and 301. The run with tiles there exceeded its time limit of 70 s, which included the import and the verification.
 
 | | measured | target |
 | --- | --- | --- |

@@ -25,6 +25,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Which faults need an array that breaks an assumption](array-assumptions.md)
 - [Review of the assumptions about SCSI, multipath and FUSE](assumption-review.md)
 - [Heartbeats in the slot's backup](backup-heartbeats.md)
+- [Comparing, sending and receiving snapshots](backup.md)
 - [Baseline](baseline.md)
 - [The benchmark harness](benchmark-harness.md)
 - [Polling instead of sleeping](busy-polling.md)
@@ -89,6 +90,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Measuring against OCFS2 and GFS2](peer-comparison.md)
 - [POSIX ACLs, capabilities and `chattr` flags](permissions.md)
 - [Key lists by plain writes](plain-key-writes.md)
+- [Projects: the catalog, membership and reading](project-catalog.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
 - [A read whose buffer is a shared mapping](reads-into-mappings.md)
 - [Round trips of real programs](real-programs.md)
@@ -114,6 +116,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Refused commands and timeouts in the simulator](simulated-refusals-and-timeouts.md)
 - [What the simulator found](simulator-findings.md)
 - [ENOSPC only when nothing is pending](simulator-full-volume.md)
+- [Snapshots: the cut, copies and retention](snapshots.md)
 - [System calls that take several requests](split-system-calls.md)
 - [Three ways to starve despite the claim table](starvation-limits.md)
 - [Starvation of slow nodes and of appenders](starvation.md)
@@ -124,6 +127,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Thin LUNs: preferred regions and trim](thin-luns.md)
 - [Fencing a paused tool](tool-fencing.md)
 - [Operator tools and unreadable sectors](tools-and-medium-errors.md)
+- [Tree removal](tree-removal.md)
 - [Listings, tree walks and gdal2tiles](tree-walks.md)
 - [Making umount wait for the node](umount-wait.md)
 - [Unmerged work](unmerged-work.md)
@@ -211,6 +215,8 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1526: a dead reader of 10,000 files stalled unrelated writers](bug-1526-dead-reader.md)
 - [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
 - [1529: churn mapped the whole of a thin LUN](bug-1529-churn-maps-thin-lun.md)
+- [1550: a listing of 10 million entries times out beside writers](bug-1550-large-listing.md)
+- [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
@@ -455,7 +461,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1547: overlayfs refused an upper directory on the volume](bug-1547-overlay-upper-directory.md)
 - [1548: the package omitted the known issues](bug-1548-package-omits-known-issues.md)
 - [1549: two misleading messages](bug-1549-misleading-messages.md)
-- [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1551: no expected failure on real mounts could fail CI](bug-1551-lax-expected-failures.md)
 - [Bug 1642: the mount after an ordinary crash ended processes without a stale page](bug-1642-restart-ends-mapper-without-pages.md)
 - [Bug 1661: a reset hid that the write cache had been enabled](bug-1661-reset-hides-enabled-cache.md)

@@ -6,7 +6,9 @@
 #include "node/reclamation/deferred_orphans.h"
 #include "node/reclamation/late_body_guard.h"
 #include "node/reclamation/orphan_release.h"
+#include "node/reclamation/orphan_retention.h"
 #include "node/reclamation/ownerless_queues.h"
+#include "node/reclamation/removed_trees.h"
 #include "node/space/allocator.h"
 
 namespace diskbound {
@@ -18,10 +20,12 @@ class Reclaimer {
  public:
   // `is_open` says whether this node has a handle on the inode.
   Reclaimer(TransactionRunner& runner, Membership& membership, Allocator& allocator,
-            OrphanQueueWriter& queue, OrphanPinner& pinner, std::function<bool(InodeBlock)> is_open)
+            Coverage& coverage, OrphanQueueWriter& queue, OrphanPinner& pinner,
+            std::function<bool(InodeBlock)> is_open)
       : runner_(runner),
         membership_(membership),
         allocator_(allocator),
+        coverage_(coverage),
         queue_(queue),
         pinner_(pinner),
         is_open_(std::move(is_open)),
@@ -33,6 +37,7 @@ class Reclaimer {
   // The orphans of this node's queue that are neither open nor damaged.
   [[nodiscard]] size_t GetBacklog() const;
   [[nodiscard]] size_t GetOpenCount() const { return open_count_; }
+  RemovedTrees& GetRemovedTrees() { return removed_trees_; }
   // See DeferredOrphans.
   [[nodiscard]] bool AwaitsMerge() const { return deferred_.AwaitsMerge(); }
 
@@ -49,7 +54,7 @@ class Reclaimer {
   Task<> RunCollector();
   // Frees the orphans whose grace period has ended.
   Task<> RunSweeper();
-  // Frees the orphans of `deferred_`. Large orphans do not wait for this loop.
+  // Releases the orphans of `deferred_` and `covered_`. Large orphans do not wait for this loop.
   Task<> RunDeferredSweeper();
   // Whether so much is free that the size of new orphans need not be read.
   [[nodiscard]] bool HasAmpleSpace() const;
@@ -84,18 +89,21 @@ class Reclaimer {
   TransactionRunner& runner_;
   Membership& membership_;
   Allocator& allocator_;
+  Coverage& coverage_;
   OrphanQueueWriter& queue_;
   OrphanPinner& pinner_;
   std::function<bool(InodeBlock)> is_open_;
   OwnerlessQueues ownerless_queues_;
   LateBodyGuard late_bodies_{membership_};
+  RemovedTrees removed_trees_{runner_.GetVolume()};
   // That of the last eligible batch. It awaits every node that an earlier one still awaits.
   std::optional<GracePeriod> last_grace_period_;
-  // An entry of a queue is in at most one of these four lists, so the queues bound them.
+  // An entry of a queue is in at most one of these five lists, so the queues bound them.
   std::deque<Batch> batches_;
   // Orphans whose grace period has ended.
   std::vector<QueuedOrphan> eligible_;
   DeferredOrphans deferred_{runner_, membership_};
+  CoveredOrphans covered_{runner_, membership_, coverage_};
   // Orphans whose release has met damage, until the next retry.
   std::vector<QueuedOrphan> damaged_;
   // The open orphans of this node's queue.

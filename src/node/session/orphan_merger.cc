@@ -98,7 +98,8 @@ Task<Status> ReadMergedInodes(Session& session, const OpenFileSet& open_files,
             co_await session.GetReader().ReadAnyAllocation(GetFirstSector(orphan.block));
         const std::optional<Inode> inode =
             version && !(*version)->is_pending ? DecodeBody<Inode>((*version)->body) : std::nullopt;
-        if (inode && IsMergeable(*inode) && !open_files.contains(orphan.block) &&
+        if (inode && IsMergeable(*inode) && !session.GetCoverage().MayCoverOrphan(*inode) &&
+            !open_files.contains(orphan.block) &&
             AppendFileRuns(session.GetVolume().GetSuperblock(), orphan.block, *inode,
                            record.runs)) {
           ++record.inode_count;
@@ -137,20 +138,6 @@ Task<Status> WriteMerge(Session& session, Transaction& transaction,
   co_return co_await AddGarbageRuns(session, transaction, std::move(runs));
 }
 
-// Waits for a complete grace period, and returns the open files of every node that can commit.
-Task<Result<OpenFileSet>> WaitForOpenFiles(Membership& membership) {
-  const std::optional<GracePeriod> grace_period = co_await membership.StartGracePeriod();
-  while (!grace_period || !membership.HasEnded(*grace_period)) {
-    if (!co_await membership.WaitForHeartbeat()) {
-      co_return MakeError(ErrorKind::kRevoked);
-    }
-  }
-  if (!membership.ListsAllWriters()) {
-    co_return MakeError(ErrorKind::kUnavailable);
-  }
-  co_return co_await membership.ReadOpenFiles();
-}
-
 Task<Status> RunMergeTurn(Session& session, const std::set<uint64_t>& skipped_sectors) {
   constexpr size_t kRecordConcurrency = 2;
   CO_ASSIGN_OR_RETURN(std::vector<MergedRecord> records,
@@ -173,6 +160,19 @@ Task<Status> RunMergeTurn(Session& session, const std::set<uint64_t>& skipped_se
 }
 
 }  // namespace
+
+Task<Result<OpenFileSet>> WaitForOpenFiles(Membership& membership) {
+  const std::optional<GracePeriod> grace_period = co_await membership.StartGracePeriod();
+  while (!grace_period || !membership.HasEnded(*grace_period)) {
+    if (!co_await membership.WaitForHeartbeat()) {
+      co_return MakeError(ErrorKind::kRevoked);
+    }
+  }
+  if (!membership.ListsAllWriters()) {
+    co_return MakeError(ErrorKind::kUnavailable);
+  }
+  co_return co_await membership.ReadOpenFiles();
+}
 
 Task<> OrphanMerger::Run() {
   (co_await GetCallContext()).label = "reclamation";

@@ -62,7 +62,8 @@ Task<Result<RecordVersionPointer>> Transaction::ReadWithMirror(RecordAddress add
 }
 
 Task<Status> Transaction::WriteMirrors() {
-  for (const MirroredRecord& record : GetMirroredRecords(runner_.GetSuperblock())) {
+  const auto [inode, bucket] = GetMirroredRecords(runner_.GetSuperblock());
+  for (const MirroredRecord& record : {inode, bucket, GetCatalogCopies(runner_.GetSuperblock())}) {
     if (const auto found = entries_.find(record.primary);
         found != entries_.end() && found->second.changed) {
       CO_RETURN_IF_ERROR(co_await WriteMirror(found->second, record.mirror));
@@ -82,8 +83,9 @@ Task<Status> Transaction::WriteMirror(const RecordChange& primary, RecordAddress
   if (mirror->body.empty()) {
     co_return ReportDamage(address.sector, "invalid mirror of the root directory");
   }
-  if (FitsInRecord(primary.changed->body, mirror->body)) {
+  if (FitsInRecord(primary.changed->body, mirror->body, primary.changed->tag, mirror->tag)) {
     WriteBody(address, primary.changed->body);
+    entries_.at(address).changed->tag = primary.changed->tag;
     co_return Status();
   }
   // Current versions of the two copies differ only in which deferred intents they have resolved.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/concurrency.h"
+#include "tools/fsck/catalog_check.h"
 #include "tools/fsck/file_check.h"
 #include "tools/fsck/validity.h"
 
@@ -16,7 +17,8 @@ constexpr size_t kBatchSize = 64;
 constexpr RepairStage kTreeStage = RepairStage::kStructure;
 
 bool IsBeingReclaimed(const Inode& inode) {
-  return inode.link_count == 0 && (inode.mode == 0 || !inode.reclaim_cursor.empty());
+  return inode.link_count == 0 &&
+         (inode.mode == 0 || inode.is_removed_tree || !inode.reclaim_cursor.empty());
 }
 
 bool HasAncestor(const PathNode& file, InodeId id) {
@@ -89,6 +91,15 @@ Task<Status> TreeCheck::CheckRoot() {
   co_return co_await DrainWork();
 }
 
+Task<Status> TreeCheck::CheckRemovedTrees() {
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
+      analysis_.removed_trees, kInodeConcurrency, [this](const auto& tree) {
+        return tries_.CheckDirectory(std::make_shared<PathNode>(nullptr, "", tree.first),
+                                     &tree.second);
+      }));
+  co_return co_await DrainWork();
+}
+
 Task<Result<std::optional<Inode>>> TreeCheck::ReconstructInode(const PathNode& file,
                                                                RecordValue value) {
   const InodeId id = file.id;
@@ -129,6 +140,7 @@ Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
     analysis_.suspects.damaged_files.insert(file.id);
   }
   if (S_ISDIR(inode.mode)) {
+    CheckProjectRoot(analysis_, file, inode);
     co_return co_await tries_.CheckDirectory(
         std::make_shared<PathNode>(file.parent, file.name, file.id));
   }

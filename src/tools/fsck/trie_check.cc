@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "format/name_hash.h"
+#include "format/tree_removal.h"
 #include "tools/fsck/rebuild_rollback.h"
 #include "tools/fsck/validity.h"
 
@@ -11,9 +12,24 @@ namespace {
 
 constexpr RepairStage kTrieStage = RepairStage::kStructure;
 
+// The tag has no copy, so a snapshot's read of the bucket fails instead of omitting its names.
+RecordFix MakeEmptyBucketFix(const Analysis& analysis, RecordAddress address) {
+  RecordFix fix = ReplaceRecord(kTrieStage, address, LeafBucket());
+  fix.tag = {.epoch = analysis.epoch};
+  return fix;
+}
+
+std::vector<uint8_t> GetBucketPath(const TrieCheck::BucketPosition& position) {
+  std::vector<uint8_t> path(position.depth);
+  for (size_t depth = 0; depth < path.size(); ++depth) {
+    path[depth] = (position.hash_prefix >> (3 * depth)) % kSectorsPerBlock;
+  }
+  return path;
+}
+
 }  // namespace
 
-Task<Status> TrieCheck::CheckDirectory(Directory directory) {
+Task<Status> TrieCheck::CheckDirectory(Directory directory, const std::vector<uint8_t>* cursor) {
   const InodeId id = directory->id;
   const RecordAddress state_address = id.GetAddress(kDirectoryStateIndex);
   CO_ASSIGN_OR_RETURN(const std::vector<RecordValue> values,
@@ -24,11 +40,17 @@ Task<Status> TrieCheck::CheckDirectory(Directory directory) {
     analysis_.AddFix(ReplaceRecord(kTrieStage, state_address,
                                    DirectoryState{.modification_time = now, .change_time = now}));
   }
-  CheckBucket({std::move(directory), id.GetAddress(kRootBucketIndex)}, values[1]);
+  CheckBucket({.directory = std::move(directory),
+               .address = id.GetAddress(kRootBucketIndex),
+               .cursor = cursor},
+              values[1]);
   co_return Status();
 }
 
 void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& value) {
+  if (position.cursor != nullptr && IsBeforeCursor(GetBucketPath(position), *position.cursor)) {
+    return;
+  }
   const RecordAddress address = position.address;
   if (auto leaf = value.Decode<LeafBucket>(address.allocation_id)) {
     CollectSuccessorLeaf(analysis_, *position.directory, address);
@@ -45,7 +67,7 @@ void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& v
   }
   analysis_.Report(ProblemType::kBadRecord, *position.directory,
                    fmt::format("its bucket in sector {} is damaged", address.sector));
-  analysis_.AddFix(ReplaceRecord(kTrieStage, address, LeafBucket()));
+  analysis_.AddFix(MakeEmptyBucketFix(analysis_, address));
 }
 
 Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
@@ -64,14 +86,15 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
         is_trie_block ? ProblemType::kCrossLinkedBlock : ProblemType::kBadRecord, *parent.directory,
         fmt::format("its bucket in sector {} points to block {}, which {}", parent.address.sector,
                     children.block, is_trie_block ? "has another owner" : "holds no bucket of it"));
-    analysis_.AddFix(ReplaceRecord(kTrieStage, parent.address, LeafBucket()));
+    analysis_.AddFix(MakeEmptyBucketFix(analysis_, parent.address));
     co_return Status();
   }
   analysis_.report.used_block_count += analysis_.MarkRecordBlock(*parent.directory, children.block);
   for (uint64_t index = 0; index < kSectorsPerBlock; ++index) {
-    CheckBucket({parent.directory, children.GetAddress(index), parent.depth + 1,
-                 parent.hash_prefix | index << (3 * parent.depth), parent.ancestor_inputs},
-                values[index]);
+    CheckBucket(
+        {parent.directory, children.GetAddress(index), parent.depth + 1,
+         parent.hash_prefix | index << (3 * parent.depth), parent.ancestor_inputs, parent.cursor},
+        values[index]);
   }
   co_return Status();
 }

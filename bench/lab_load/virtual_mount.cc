@@ -62,6 +62,7 @@ PathWalkPointer VirtualMount::BeginWalk(std::initializer_list<WalkedPath> paths)
     PathHint& hint = hints.emplace_back(filesystem_.GetSuperblock().GetRootInode());
     std::ranges::transform(path.directory.path, std::back_inserter(hint.names), &EntryName::name);
     hint.names.push_back(path.name);
+    hint.changes_entry = path.changes_entry;
   }
   return options_.has_cached_paths ? nullptr : filesystem_.BeginWalk(caller_, hints);
 }
@@ -130,7 +131,7 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   };
   CallContext& context = co_await GetCallContext();
   context.label = "create";
-  PathWalkPointer walk = BeginWalk({{temporary_directory, source.name}});
+  PathWalkPointer walk = BeginWalk({{temporary_directory, source.name, /*changes_entry=*/true}});
   co_await WalkPath(temporary_directory, walk);
   end_step();
   Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
@@ -159,7 +160,8 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   }
 
   context.label = "rename";
-  walk = BeginWalk({{temporary_directory, source.name}, {*file.directory, target.name}});
+  walk = BeginWalk(
+      {{temporary_directory, source.name}, {*file.directory, target.name, /*changes_entry=*/true}});
   co_await WalkPath(temporary_directory, walk);
   co_await WalkPath(*file.directory, walk);
   end_step();
@@ -210,7 +212,8 @@ Task<> VirtualMount::VerifyFile(FileRecord file, uint64_t offset, uint64_t& read
 
 Task<> VirtualMount::UnlinkFile(FileRecord file) {
   (co_await GetCallContext()).label = "unlink";
-  const PathWalkPointer walk = BeginWalk({{*file.directory, file.GetEntry().name}});
+  const PathWalkPointer walk =
+      BeginWalk({{*file.directory, file.GetEntry().name, /*changes_entry=*/true}});
   co_await WalkPath(*file.directory, walk);
   const Semaphore::Permit lock = co_await LockDirectory(file.directory->id);
   RequireSuccess(co_await LookUpEntry(file.GetEntry(), walk));

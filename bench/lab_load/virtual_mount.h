@@ -74,6 +74,7 @@ class VirtualMount final : private Host {
   struct WalkedPath {
     const Directory& directory;
     std::string name;
+    bool changes_entry = false;
   };
 
   [[nodiscard]] ProcessIdentity GetIdentity() const override {

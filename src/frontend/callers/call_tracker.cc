@@ -80,6 +80,7 @@ PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCa
            .needs_attributes = !call.ChecksOnlyPermissions(),
            .opens_for_reading = (call.GetOpenFlags().value_or(O_PATH) &
                                  (O_ACCMODE | O_PATH | O_DIRECTORY | O_CREAT)) == O_RDONLY,
+           .changes_entry = &path == &paths.back() && RequestPrediction::ChangesEntry(call),
            .may_have_prefix = path.may_have_prefix});
     }
   }

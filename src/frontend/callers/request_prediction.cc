@@ -59,6 +59,11 @@ RequestPrediction::PathUse RequestPrediction::GetPathUse(const SystemCall& call,
   }
 }
 
+bool RequestPrediction::ChangesEntry(const SystemCall& call) {
+  const PathUse use = GetPathUse(call, /*is_last_path=*/true);
+  return use.creates_name || use.removes_name;
+}
+
 RequestPrediction::RequestPrediction(const NodeIdTable& node_ids, const SystemCall& call,
                                      std::vector<CallerPath> paths)
     : node_ids_(node_ids) {

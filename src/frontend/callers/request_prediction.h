@@ -40,6 +40,9 @@ class RequestPrediction {
   // unless it follows the symbolic link `node_id`. `target` is the link's text.
   std::optional<std::vector<CallerPath>> FollowLink(uint64_t node_id, CallerPath target);
 
+  // Whether `call` may add or remove the last name of its last path.
+  static bool ChangesEntry(const SystemCall& call);
+
  private:
   // What the call does with the last component of a path.
   struct PathUse {

@@ -5,9 +5,13 @@
 #pragma once
 
 #include "format/inode_records.h"
+#include "node/directory/state_prefetcher.h"
 #include "node/transaction/transaction_runner.h"
 
 namespace diskbound {
+
+// Whether a change at the wall time `now` must advance the times of `state`.
+bool AreTimesDue(const DirectoryState& state, int64_t now);
 
 // Returns a state that was read or written earlier. It may be out of date.
 std::optional<DirectoryState> FindCachedState(RecordReader& reader, InodeId directory);
@@ -22,8 +26,9 @@ Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId
 
 // Makes `transaction` advance observed or old times, atomically with its other changes. It reads
 // them once its intents are on the device, so a listing after any observation that it misses waits
-// for the change.
-void ScheduleTimeUpdate(TransactionRunner& runner, Transaction& transaction, InodeId directory);
+// for the change. If `prefetch`, which may be null, has found them due, that read is unnecessary.
+void ScheduleTimeUpdate(TransactionRunner& runner, Transaction& transaction, InodeId directory,
+                        StatePrefetcher::PrefetchPointer prefetch);
 
 // A directory reports the later of the change times of its inode and its DirectoryState. This reads
 // the latter beside the intents of a change of the inode, and repeats that if its time is too

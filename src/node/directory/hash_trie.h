@@ -40,6 +40,7 @@ class HashTrie {
   HashTrie(Volume& volume, RecordReader& reader) : volume_(volume), reader_(reader) {}
 
   PauseWatcher& GetPauseWatcher() { return pause_watcher_; }
+  StatePrefetcher& GetStatePrefetcher() { return state_prefetcher_; }
 
   // Returns the leaf that holds or would hold `name`; with `allows_cached`, possibly from the
   // cache. Fails with ENOENT if the directory has been removed.
@@ -88,6 +89,7 @@ class HashTrie {
   RecordReader& reader_;
   BoundedCache<SectorNumber, CachedInterior> interiors_{kInteriorBucketCacheSize};
   PauseWatcher pause_watcher_;
+  StatePrefetcher state_prefetcher_;
   // Of two to four large directories.
   BoundedCache<InodeId, std::shared_ptr<const ListingPass>> last_passes_{2};
 };

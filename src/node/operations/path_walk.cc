@@ -98,6 +98,9 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
   if (hint.opens_for_reading && !hint.names.empty() && node_.file_keys.NeedsSizeKey(O_RDONLY)) {
     opened_name_ = hint.names.back();
   }
+  if (hint.changes_entry && !hint.names.empty()) {
+    changed_name_ = hint.names.back();
+  }
   InodeId id = hint.directory;
   DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
   std::span<const std::string> names = hint.names;
@@ -127,6 +130,7 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
       id = key->id;
       continue;
     }
+    PrepareChange(session, entry);
     const auto duplicate = std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
       return lookup.entry.directory == id && lookup.entry.name == name;
     });
@@ -144,6 +148,17 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
   if (key && hint.needs_attributes && !hint.names.empty()) {
     target_key_ = key;
     target_attributes_ = StartRead(session, ReadDirectoryAttributes(node_, session, id));
+  }
+}
+
+void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
+  if (entry.name != changed_name_) {
+    return;
+  }
+  changed_name_.clear();
+  node_.trie.GetStatePrefetcher().StartPrefetch(session.GetRunner(), entry.directory);
+  if (node_.rename_predictor.ExpectsRename(entry.name)) {
+    node_.directory_keys.RecordCreate(entry.directory);
   }
 }
 
@@ -289,6 +304,7 @@ Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& c
     CountBranch("walk.lookup_under_key");
     co_return MakeAttributes(key->id, key->inode);
   }
+  PrepareChange(session, entry);
   const LookupVersions previous = FindCachedVersions(entry);
   const uint64_t issue_time = node_.reader.AdvanceClock();
   CO_ASSIGN_OR_RETURN(const LookupResult result,

@@ -85,6 +85,8 @@ class PathWalk {
                                               bool opens_file);
   LookupVersions FindCachedVersions(const EntryName& entry);
   void PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint);
+  // If the call changes `entry`, issues the commands that shorten that change, beside the lookup.
+  void PrepareChange(Session& session, const EntryName& entry);
   // Does nothing if `confirmation_` satisfies rule W1.
   void StartConfirmation(Session& session);
   // Whether the walk may use `key`, which may be null, before its next suspension.
@@ -105,6 +107,8 @@ class PathWalk {
   std::vector<PendingLookup> lookups_;
   // The last name of a path that the call opens for reading, or empty.
   std::string opened_name_;
+  // Likewise for a name that the call adds or removes, until PrepareChange.
+  std::string changed_name_;
   // The prefetched attributes of the directory of `target_key_`.
   ReadPointer<Attributes> target_attributes_;
   DirectoryKeyPointer target_key_;

@@ -10,6 +10,10 @@ namespace diskbound {
 // with and without a temporary suffix have separate credits, because they are different programs'.
 class RenamePredictor {
  public:
+  [[nodiscard]] bool ExpectsRename(std::string_view name) const {
+    return (GetStem(name) != name ? suffix_credit_ : other_credit_) > 0;
+  }
+
   // Records the create of `name`, and returns the effect of its intent.
   EntryEffect RecordCreate(std::string_view name) {
     const bool has_suffix = GetStem(name) != name;

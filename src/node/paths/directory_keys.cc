@@ -99,10 +99,7 @@ void DirectoryKeys::RecordCreate(InodeId directory) {
   if (session_ == nullptr || session_->IsRevoked() || !MayAcquire(directory)) {
     return;
   }
-  // On a congested device, a busy node needs the compare-and-writes for its files.
-  const Volume& volume = session_->GetVolume();
-  const int command_count = static_cast<int>(volume.GetMetadataCommandCount());
-  if (volume.GetCawQueueingDelay() * command_count < volume.GetLatency() / 2) {
+  if (!session_->GetVolume().IsCongested()) {
     StartAcquisitions(candidates_.TakeBatchForCreate(directory, runtime_.Now()));
   }
 }

@@ -35,13 +35,11 @@ std::vector<InodeId> KeyCandidates::TakeBatch(Instant now) {
 
 std::vector<InodeId> KeyCandidates::TakeBatchForCreate(InodeId id, Instant now) {
   Row& row = rows_[Key{id}.GetRow()];
-  const auto candidate = row.candidates.find(id);
-  if (candidate == row.candidates.end() ||
-      create_batch_time_ >= now + kMaxCreateBurstCount * kCreateBatchInterval) {
+  if (create_batch_time_ >= now + kMaxCreateBurstCount * kCreateBatchInterval) {
     return {};
   }
   create_batch_time_ = std::max(create_batch_time_, now) + kCreateBatchInterval;
-  candidate->second = {kMinMissCount, now};
+  row.candidates[id] = {kMinMissCount, now};
   return TakeRow(row, now);
 }
 

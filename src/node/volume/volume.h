@@ -40,6 +40,11 @@ class Volume {
   [[nodiscard]] Duration GetCawQueueingDelay() const { return caw_queueing_.GetDelay(); }
   // The number of commands of Priority::kMetadata that calls of Filesystem have in flight.
   [[nodiscard]] size_t GetMetadataCommandCount() const { return metadata_command_count_; }
+  // Whether compare-and-writes queue and this node is busy. A speculative command would then delay
+  // other calls by more than it saves.
+  [[nodiscard]] bool IsCongested() const {
+    return GetCawQueueingDelay() * static_cast<int>(metadata_command_count_) >= latency_ / 2;
+  }
 
   [[nodiscard]] Duration GetIoTimeout() const { return io_timeout_; }
   // The total time for which the device has not answered.

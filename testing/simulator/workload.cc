@@ -213,8 +213,8 @@ Task<EntryName> Workload::ResolvePath(Client& client, uint32_t caller) {
   EntryName entry = {cluster_.GetRoot(), options_.names[random_.GenerateBelow(2)]};
   size_t depth = random_.GenerateBelow(4);
   // Other clients also draw from `random_`, so the hint's later names are often wrong.
-  PathHint hint = {entry.directory, {entry.name}};
-  for (Random preview = random_; hint.names.size() < depth;) {
+  PathHint hint = {.directory = entry.directory, .names = {entry.name}, .changes_entry = true};
+  for (Random preview = random_; hint.names.size() <= depth;) {
     hint.names.push_back(options_.names[preview.GenerateBelow(2)]);
   }
   const PathWalkPointer walk =

@@ -158,7 +158,7 @@ void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
   changed_name_.clear();
   node_.trie.GetStatePrefetcher().StartPrefetch(session.GetRunner(), entry.directory);
   if (node_.rename_predictor.ExpectsRename(entry.name)) {
-    node_.directory_keys.RecordCreate(entry.directory);
+    node_.directory_keys.RecordExpectedCreate(entry.directory);
   }
 }
 

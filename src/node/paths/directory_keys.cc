@@ -104,6 +104,13 @@ void DirectoryKeys::RecordCreate(InodeId directory) {
   }
 }
 
+void DirectoryKeys::RecordExpectedCreate(InodeId directory) {
+  if (session_ != nullptr && !session_->IsRevoked()) {
+    RecordMiss(directory);
+    RecordCreate(directory);
+  }
+}
+
 void DirectoryKeys::StartAcquisitions(const std::vector<InodeId>& batch) {
   if (batch.empty()) {
     return;

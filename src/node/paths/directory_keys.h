@@ -52,6 +52,9 @@ class DirectoryKeys {
   void RecordLookup(const EntryName& entry, InodeId id, Instant start_time);
   // Records the start of a create in `directory` that a rename is expected to follow.
   void RecordCreate(InodeId directory);
+  // Like RecordCreate, one round trip earlier, when the lookup of `directory` may be unfinished.
+  // The key then also saves the create's second read of the permissions.
+  void RecordExpectedCreate(InodeId directory);
   // Releases the key for `id`, if any, and delays its next acquisition.
   void RecallKey(InodeId id);
 

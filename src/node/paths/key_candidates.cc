@@ -35,11 +35,13 @@ std::vector<InodeId> KeyCandidates::TakeBatch(Instant now) {
 
 std::vector<InodeId> KeyCandidates::TakeBatchForCreate(InodeId id, Instant now) {
   Row& row = rows_[Key{id}.GetRow()];
-  if (create_batch_time_ >= now + kMaxCreateBurstCount * kCreateBatchInterval) {
+  const auto candidate = row.candidates.find(id);
+  if (candidate == row.candidates.end() ||
+      create_batch_time_ >= now + kMaxCreateBurstCount * kCreateBatchInterval) {
     return {};
   }
   create_batch_time_ = std::max(create_batch_time_, now) + kCreateBatchInterval;
-  row.candidates[id] = {kMinMissCount, now};
+  candidate->second = {kMinMissCount, now};
   return TakeRow(row, now);
 }
 

@@ -66,6 +66,17 @@ class DirectoryTimeTest : public DirectoryStateTest, public testing::WithParamIn
         StartNodes(2, /*uses_read_leases=*/false, /*has_reservations=*/GetParam()));
   }
 
+  // Sends the lookup of node 0 that precedes a change of `entry`, in a walk that predicts the
+  // change.
+  void LookUpBeforeChange(const EntryName& entry) {
+    Filesystem& filesystem = GetFilesystem(0);
+    ASSERT_OK(RunTask(0, filesystem.GetPermissions(entry.directory)));
+    const PathHint hint = {
+        .directory = entry.directory, .names = {entry.name}, .changes_entry = true};
+    const PathWalkPointer walk = filesystem.BeginWalk(caller, {&hint, 1});
+    ASSERT_TRUE(HasErrorCode(RunTask(0, filesystem.Lookup(caller, entry, walk)), ENOENT));
+  }
+
   // Delays a create's write of a `Body` record until after its node's takeover.
   template <typename Body>
   void ExpectNoEffectOfLateCommand() {
@@ -103,6 +114,58 @@ TEST_P(DirectoryTimeTest, IdleNodeAdvancesTheTimesInFourRoundTrips) {
   ASSERT_OK(MakeNode(0, {root, "second"}));
   EXPECT_EQ((GetWorld().Now() - start_time) / 20ms, 4);
   EXPECT_GT(ReadState().modification_time, old_time);
+}
+
+TEST_P(DirectoryTimeTest, PrefetchedTimesAdvanceInTheRoundTripOfTheEntry) {
+  ASSERT_OK(MakeNode(0, {root, "first"}));
+  GetWorld().RunFor(2s);
+  const int64_t old_time = ReadState().modification_time;
+  ASSERT_NO_FATAL_FAILURE(LookUpBeforeChange({root, "second"}));
+  InterceptFirstNode(
+      0s, [](const LunCommand& /*command*/, CommandPlan& plan) { plan.reply_delay = 20ms; });
+  const Instant start_time = GetWorld().Now();
+  ASSERT_OK(MakeNode(0, {root, "second"}));
+  EXPECT_EQ((GetWorld().Now() - start_time) / 20ms, 2);
+  EXPECT_GT(ReadState().modification_time, old_time);
+}
+
+TEST_P(DirectoryTimeTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
+  ASSERT_OK(MakeNode(0, {root, "first"}));
+  for (const bool is_due_at_prefetch : {true, false}) {
+    SCOPED_TRACE(is_due_at_prefetch);
+    GetWorld().RunFor(2s);
+    if (!is_due_at_prefetch) {
+      ASSERT_OK(MakeNode(1, {root, "peer"}));
+    }
+    const EntryName entry = {root, fmt::format("due-{}", is_due_at_prefetch)};
+    ASSERT_NO_FATAL_FAILURE(LookUpBeforeChange(entry));
+    const int64_t observed_time =
+        RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;
+    ASSERT_OK(MakeNode(0, entry));
+    EXPECT_GT(ReadState().modification_time, observed_time);
+  }
+}
+
+// Two renames in opposite directions could otherwise each wait for the other's intent.
+TEST_P(DirectoryTimeTest, RenameBetweenDirectoriesSwapsTheirTimesInOrder) {
+  std::array directories = {MakeNode(0, {root, "a"}, S_IFDIR)->id,
+                            MakeNode(0, {root, "b"}, S_IFDIR)->id};
+  std::ranges::sort(directories);
+  const EntryName source = {directories[0], "file"};
+  const EntryName target = {directories[1], "file"};
+  ASSERT_OK(MakeNode(0, source));
+  GetWorld().RunFor(2s);
+  ASSERT_NO_FATAL_FAILURE(LookUpBeforeChange(target));
+  std::vector<SectorNumber> sectors;
+  InterceptFirstNode(0s, [&](const LunCommand& command, CommandPlan& /*plan*/) {
+    if (WritesRecord<DirectoryState>(command)) {
+      sectors.push_back(command.sector);
+    }
+  });
+  ASSERT_OK(RunTask(0, GetFilesystem(0).Rename(caller, source, target, RenameMode::kReplace)));
+  EXPECT_EQ(sectors, (std::vector{source.directory.GetAddress(kDirectoryStateIndex).sector,
+                                  target.directory.GetAddress(kDirectoryStateIndex).sector}));
+  InterceptFirstNode(0s);
 }
 
 TEST_P(DirectoryTimeTest, EntryAndTimeChangeTogetherIfTheTimesSwapIsLate) {

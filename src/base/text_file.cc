@@ -1,5 +1,9 @@
 #include "base/text_file.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <array>
 #include <cstdio>
 #include <fstream>
@@ -7,19 +11,24 @@
 namespace diskbound {
 
 Result<std::string> ReadTextFile(const std::filesystem::path& path) {
-  std::ifstream stream(path);
-  if (!stream) {
+  // No stream, because a node reads /proc several times for each file that a program writes.
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
     return MakeSystemError("open", path.native());
   }
-  // Files in /proc report no size, so only the end of the stream tells it.
+  const absl::Cleanup close_descriptor = [descriptor] { close(descriptor); };
+  // Files in /proc report no size, so only the end of the file tells it.
   std::string text;
-  for (std::array<char, 4096> buffer{}; stream; text.append(buffer.data(), stream.gcount())) {
-    stream.read(buffer.data(), buffer.size());
+  for (std::array<char, 4096> buffer;;) {
+    const ssize_t size = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
+    if (size < 0) {
+      return MakeSystemError("read", path.native());
+    }
+    if (size == 0) {
+      return text;
+    }
+    text.append(buffer.data(), size);
   }
-  if (stream.bad()) {
-    return MakeSystemError("read", path.native());
-  }
-  return text;
 }
 
 Status WriteTextFile(const std::filesystem::path& path, std::string_view text) {

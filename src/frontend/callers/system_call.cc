@@ -1,5 +1,8 @@
 #include "frontend/callers/system_call.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -14,6 +17,9 @@
 
 namespace diskbound {
 namespace {
+
+// Of /proc/TID/syscall: the number, six arguments, the stack pointer and the program counter.
+constexpr size_t kCallLineFieldCount = 9;
 
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
   return ReadTextFile(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name)).value_or("");
@@ -165,14 +171,18 @@ SystemCall InspectThread(pid_t thread_id, std::string text) {
     return {text.empty() ? SystemCall::State::kUnreadable : SystemCall::State::kRunning};
   }
   SystemCall call = {SystemCall::State::kSleeping};
-  std::istringstream line(text);
-  line >> call.number >> std::hex;
-  for (uint64_t& argument : call.arguments) {
-    line >> argument;
-  }
+  const absl::InlinedVector<absl::string_view, kCallLineFieldCount> fields =
+      absl::StrSplit(text, ' ');
   uint64_t stack_pointer = 0;
   uint64_t program_counter = 0;
-  if (!(line >> stack_pointer >> program_counter)) {
+  bool is_valid = fields.size() == kCallLineFieldCount &&
+                  absl::SimpleAtoi(fields[0], &call.number) &&
+                  absl::SimpleHexAtoi(fields.end()[-2], &stack_pointer) &&
+                  absl::SimpleHexAtoi(fields.back(), &program_counter);
+  for (size_t index = 0; is_valid && index < call.arguments.size(); ++index) {
+    is_valid = absl::SimpleHexAtoi(fields[index + 1], &call.arguments[index]);
+  }
+  if (!is_valid) {
     return {SystemCall::State::kSleeping};
   }
   // A worker of io_uring has a copy of its creator's registers, and a program counter of 0.
@@ -197,13 +207,19 @@ std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address) {
   if (address == 0) {
     return "";
   }
-  std::string path(PATH_MAX, 'x');
-  const iovec local = {path.data(), path.size()};
-  const iovec remote = {std::bit_cast<void*>(address), path.size()};
-  // The read ends at the first unmapped page.
-  std::ignore = process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
-  const size_t size = path.find('\0');
-  return size != std::string::npos ? std::optional(path.substr(0, size)) : std::nullopt;
+  // The kernel pins each page of a read, and most paths are short.
+  for (const size_t max_size : {256, PATH_MAX}) {
+    std::string path(max_size, 'x');
+    const iovec local = {path.data(), path.size()};
+    const iovec remote = {std::bit_cast<void*>(address), path.size()};
+    // The read ends at the first unmapped page.
+    std::ignore = process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+    if (const size_t size = path.find('\0'); size != std::string::npos) {
+      path.resize(size);
+      return path;
+    }
+  }
+  return std::nullopt;
 }
 
 Task<SystemCall> ReadSystemCall(WorkerPool& workers, pid_t thread_id) {

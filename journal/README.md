@@ -44,6 +44,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Local users and the disk server](disk-server-access.md)
 - [How the disk server makes commands durable](disk-server-durability.md)
 - [The cost of a command between a node and the disk server](disk-server-speed.md)
+- [Advancing a directory's times beside the entry's intent](early-directory-times.md)
 - [When a volume is full](enospc-evidence.md)
 - [The first attempt at format 2](format-2-first-attempt.md)
 - [Format 2: one version number, backups, and an offline upgrade](format-2.md)

@@ -30,3 +30,12 @@ Both need a path that [changes its LUN](array-assumptions.md). A target with mor
 **Test.** `ScsiIdentityCheckTest`, whose `ReadTakesOneRoundTripAndWriteTwo` fails without the shortcut; `ScsiNexusErrorCounterTest`; and
 `test_device_follows_the_kernels_error_counters` on LIO. The cases of bugs 704 and 1043 now run with the counter.
 `ReplyThatArrivesAfterTheMappingHasReturnedIsIgnored` holds only its read, since it expected no other command beside that.
+
+## The target of 10% is missed
+
+Since path walks, a publish on that model takes 9.8 round trips with checks that take no time, 16.2 with constant error counters, and 19.3 without counters, as in the
+tester's script. The difference of 6.4 is the check after each of its six rounds of writes.
+
+Three of those are the commits of `open`, `fsync` and `rename`. Only a check that follows such a commit shows that it has reached this LUN and not a clone, so the floor
+without a weaker promise is 12.8 round trips, or 31% more. Reaching it would take a transaction whose intents and commit share one path, so that the commit's check covers them all. Group
+commit and the choice of paths are in different layers, and that was not built.

@@ -59,3 +59,9 @@ passed with 284 merges. `DeferredOrphansTest` now shows the random delay with di
 
 Small files that many nodes delete return their space after about 20 s instead of up to a minute. A damaged group record now also holds back the later
 blocks of a garbage inode, which has up to 7,488 files.
+
+## An unlink without a CAW on the inode
+
+A later prototype let `unlink` change only the entry. The inode named that entry, so `fstat` read it to learn the link count, and every change of the file locked it.
+That carried 34% more tiles under overload, and gained nothing below it. But every use of a file then depended on a sector of its directory: a bad one failed opens
+of intact files, and files that a repair had moved looked deleted. It was rejected, and its code was not kept.

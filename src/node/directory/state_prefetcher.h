@@ -1,6 +1,6 @@
 // Reads a directory's state record beside the lookup that precedes a change of an entry. If the
-// times are due, the change can then advance them in the round trip of its other intents. It affects
-// speed only.
+// times are due, the change can then advance them in the round trip of its other intents. It
+// affects speed only.
 #pragma once
 
 #include "node/transaction/transaction_runner.h"

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -87,6 +88,11 @@ bool SystemCall::ChecksOnlyPermissions() const {
   }
 #endif
   return GetPathArguments() && !IsAnyOf({SYS_fstat, SYS_newfstatat, SYS_statx});
+}
+
+bool SystemCall::ReadsCachedAttributes() const {
+  return number == SYS_statx &&
+         ((arguments[2] & AT_STATX_DONT_SYNC) != 0 || (arguments[3] & STATX_BASIC_STATS) == 0);
 }
 
 int SystemCall::GetWriteFlags() const {

@@ -118,3 +118,27 @@ The link of flash carries about 180,000 tiles/s (one-transaction-publish.md). Th
 interface is limited by the 32 cores that the nodes, the disk server and the load generator share. From the rates in
 results-against-goals.md, with affinity, a tile has 480 to 620 µs of the machine through `rename`, and 420 through `O_TMPFILE`. Those include
 polling. Reaching the link would need 180 µs, so the POSIX path is a factor of 2.7 to 3.5 from it.
+
+## Since path walks
+
+A tile now takes 52 FUSE requests and three inspections of its caller. These runs bound what each remedy could gain. They have 64 mounts on flash, 16 unprivileged threads each, six directories
+deep, for 5 s with verified data, on a quiet 32-core AMD EPYC virtual machine. Commit f39e901b has the switches. The first run of each pair had 1 to 2% of steal time.
+
+| variant | tiles/s | node's µs per tile | verdict |
+| --- | --- | --- | --- |
+| none | 9,793; 12,250 | 2,257; 1,812 | |
+| no polling | 8,694; 9,842 | 2,359; 2,085 | Polling stays. Without it, 3,000 tiles/s beside 3 GB/s had a p99 of 664 ms instead of 147. |
+| no yield in the first 30 µs of a poll | 10,249; 11,928 | 2,168; 1,867 | No gain. |
+| the call counter is not read | 10,984; 12,276 | 1,989; 1,796 | Unsafe, and no gain in the quiet run. |
+| no inspection of a write at offset 0 | 11,598; 12,186 | 1,885; 1,806 | Likewise: it would allow a false `ESPIPE`. |
+| that, and paths are inspected on the event loop | 11,785; 13,188 | 1,796; 1,609 | Unsafe, for 8%: a caller's page fault on the mount could block the loop. |
+| rig: 6 server threads instead of 16 | 10,403; 12,046 | 2,160; 1,885 | No gain. |
+| rig: `cluster up --affinity` | 14,222; 16,504 | 1,521; 1,309 | Not the default, because tests share their machine. 3,000 tiles/s had a p99 of 110 ms. |
+
+So the hand-offs and the counter are at most a tenth, and a third is the cost of moving 64 nodes and 1,024 threads among 32 cores, which separate hosts do not have. In a profile of 8 nodes on 4 cores
+of an Intel Xeon, 48% of the samples were in the kernel, 21% in context switches and wakeups alone, and no function of the node had over 1.5%.
+
+20,000 tiles/s on one such machine therefore needs fewer requests. The kernel could cache the entries of keyed directories, which would save 18 of the 52: each use of a dentry follows a GETATTR of its
+parent, and that reply could wait until the dentry has expired. It was not built. The prediction of requests and the tracking of moved directories both rest on those lookups, and the estimated gain of a fifth would not reach the target.
+
+Inspections no longer use streams, and read 256 bytes of a path before they try 4,096. Those had under 1% of the samples, which is too little to time.

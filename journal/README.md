@@ -89,6 +89,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Path walks in one round trip, without a clock](path-walks.md)
 - [Measuring against OCFS2 and GFS2](peer-comparison.md)
 - [Key lists by plain writes](plain-key-writes.md)
+- [Projects: the catalog, membership and reading](project-catalog.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
 - [A read whose buffer is a shared mapping](reads-into-mappings.md)
 - [Round trips of real programs](real-programs.md)
@@ -114,6 +115,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Refused commands and timeouts in the simulator](simulated-refusals-and-timeouts.md)
 - [What the simulator found](simulator-findings.md)
 - [ENOSPC only when nothing is pending](simulator-full-volume.md)
+- [Snapshots: the cut, copies and retention](snapshots.md)
 - [System calls that take several requests](split-system-calls.md)
 - [Three ways to starve despite the claim table](starvation-limits.md)
 - [Starvation of slow nodes and of appenders](starvation.md)

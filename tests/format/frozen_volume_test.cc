@@ -134,7 +134,7 @@ TEST_P(FrozenVolumeTest, HoldsEveryRecordTypeAndUncommittedIntents) {
                 ElementsAre(1, 6, 7, 8, 9, 10, 11, 12, 13, 14, 18, 19, 20, 21, 22, 23, 24, 32));
   } else {
     EXPECT_THAT(types, ElementsAre(1, 6, 7, 8, 9, 10, 11, 13, 14, 18, 19, 20, 21, 22, 23, 24, 25,
-                                   26, 32, 33));
+                                   26, 32, 33, 40));
   }
   const uint64_t last_sequence = ReadJournal(kWriting).last_sequence;
   EXPECT_THAT(pending_sequences,
@@ -161,7 +161,7 @@ TEST_P(FrozenVolumeTest, EncodesEveryRecordToTheSameBytes) {
           ReencodeAs<Tombstone, VolumeRecord, Slot, Journal, FlushRequests, AdoptionMarker,
                      OpenList, PoolRecord, OrphanQueue, Region, Group, Inode, DirectoryState,
                      LeafBucket, InteriorBucket, SlotBackup, JournalBackup, KeyList, RequestList,
-                     SizeLabel, EpochRecord>(record->body);
+                     SizeLabel, EpochRecord, CatalogRoot>(record->body);
       record->body = GetStoredBody(record->body);
       if (record->previous_body) {
         record->previous_body = GetStoredBody(*record->previous_body);

@@ -48,6 +48,8 @@ Task<Result<PathKey>> StorePathKey(Node& node, Session& session, InodeId id) {
   co_return co_await node.keys.Acquire(session, {id, KeyKind::kPath});
 }
 
+}  // namespace
+
 Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
                                      const std::optional<EntryName>& hint) {
   if (hint) {
@@ -63,7 +65,7 @@ Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
       co_return MakeError(ENOENT);
     }
     CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> entries,
-                        co_await ReadEntries(session.GetRunner(), node.trie, inode.parent));
+                        co_await ReadEntries(session, node.trie, inode.parent));
     if (const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
         entry != entries.end()) {
       co_return EntryName{inode.parent, entry->name};
@@ -71,8 +73,6 @@ Task<Result<EntryName>> SearchParent(Node& node, Session& session, InodeId id,
     CO_RETURN_IF_ERROR(co_await backoff.Wait());
   }
 }
-
-}  // namespace
 
 Task<> RecallPathKey(Session& session, InodeId id) {
   const Key key = {id, KeyKind::kPath};

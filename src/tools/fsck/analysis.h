@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "format/catalog_records.h"
 #include "tools/fsck/block_set.h"
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/progress_timer.h"
@@ -24,6 +25,8 @@ struct RecordFix {
   RepairStage stage;
   RecordAddress address;
   std::function<void(Bytes& body)> edit;
+  // Without it, the record keeps its tag.
+  std::optional<VersionTag> tag{};
 };
 
 template <typename Body>
@@ -51,13 +54,15 @@ struct Suspects {
   absl::flat_hash_set<InodeId> damaged_files;
   // From entries that a repair removes, and from buckets that no directory points to.
   absl::flat_hash_map<InodeId, std::string> former_names;
+  // Orphans that this repair has added to a retention list, or must not add.
+  absl::flat_hash_set<InodeId> relisted_orphans;
   // Groups without a bitmap that a pass has read completely, so that later passes need not.
   std::vector<bool> groups_without_records;
   // From the last pass of a repair. Reset it if anybody else may have committed since.
   std::shared_ptr<VerifiedFiles> verified_files;
 };
 
-// One element of an orphan queue or of a journal's allocation log.
+// One element of an orphan queue, of a list or of a journal's allocation log.
 struct OrphanListing {
   BlockNumber block;
   RecordFix removal;
@@ -129,6 +134,12 @@ struct Analysis {
   // This pass added to `suspects.contested_blocks`, so it may blame the wrong owner.
   bool has_new_conflict = false;
   ProgressTimer progress_timer{volume.runtime};
+
+  // From the catalog. The projects are by their roots.
+  std::map<InodeId, ProjectEntry> projects;
+  std::vector<SnapshotEntry> snapshots;
+  // That of the epoch record after a repair.
+  uint32_t epoch = 0;
 
   // From the slots.
   Usage recorded_usage;

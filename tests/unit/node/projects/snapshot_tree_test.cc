@@ -29,6 +29,20 @@ TEST_P(SnapshotTreeTest, ShowsTheFilesOfItsCut) {
   CheckVolume();
 }
 
+TEST_P(SnapshotTreeTest, KeepsDirectoryTimesThatAChangeHasPrefetched) {
+  MakeProjects({"project"});
+  const InodeId id = GetId("project");
+  const int64_t old_time = Run(first_.GetAttributes(id))->modification_time;
+  TakeSnapshot("project", "old");
+  const PathHint hint = {.directory = id, .names = {"file"}, .changes_entry = true};
+  ASSERT_TRUE(HasErrorCode(
+      Run(first_.Lookup(root_, {id, "file"}, first_.BeginWalk(root_, {&hint, 1}))), ENOENT));
+  ASSERT_OK(Run(first_.MakeNode(root_, {id, "file"}, S_IFREG | 0644)));
+  EXPECT_GT(Run(second_.GetAttributes(id))->modification_time, old_time);
+  EXPECT_EQ(Run(second_.GetAttributes(GetId("project/.snapshots/old")))->modification_time,
+            old_time);
+}
+
 TEST_P(SnapshotTreeTest, KeepsLinksAttributesHolesAndTimes) {
   MakeProjects({"p"});
   ASSERT_OK(Run(first_.MakeSymlink(root_, GetEntry("p/link"), "target")));

@@ -83,16 +83,20 @@ Status RunSnapshotDelete(const SnapshotPath& path, bool prints_json) {
   return DeleteSnapshot(path).map([&] { PrintJson(object); });
 }
 
+Status PrintSnapshot(const SnapshotPath& path) {
+  return DescribeSnapshot(path).map([](const auto& object) { PrintJson(object); });
+}
+
 Status RunSnapshotHold(const SnapshotPath& path, bool prints_json) {
   RETURN_IF_ERROR(SetSnapshotHold(path, HoldKind::kUser, /*is_held=*/true));
-  return prints_json ? DescribeSnapshot(path).map(PrintJson) : Status();
+  return prints_json ? PrintSnapshot(path) : Status();
 }
 
 Status RunSnapshotRelease(const SnapshotPath& path, bool prints_json) {
   for (const HoldKind kind : {HoldKind::kUser, HoldKind::kSendBase}) {
     RETURN_IF_ERROR(SetSnapshotHold(path, kind, /*is_held=*/false));
   }
-  return prints_json ? DescribeSnapshot(path).map(PrintJson) : Status();
+  return prints_json ? PrintSnapshot(path) : Status();
 }
 
 Status RunSnapshotList(const ProjectSelection& selection) {

@@ -21,6 +21,26 @@ else. The callers were unprivileged and six directories deep. Data was verified,
 **The one machine's CPU is the likely limit.** It was 6 to 7% idle in peak, 8 to 9% in target and 19 to 21% in lab, and two thirds of all time was in the kernel. Peak used 16,400 of the LUN's
 20,000 CAWs/s, so its roofline is 13,300 tiles/s. In virtual time, where nodes take no CPU, lab has a p99 of 25 ms and target of 73 ms, both at their full rates.
 
+## With early directory times
+
+Commit e2f30044 has [that change](early-directory-times.md), ACLs and snapshots, of which none was taken. The machine and method are those above. Only the first three loads alternated with 0.3.2.
+
+| load | figure | 0.3.2 | e2f30044 | target |
+| --- | --- | --- | --- | --- |
+| peak, 10 s | tiles/s | 5,577; 5,871; 5,901 | 10,020; 10,986; 9,935 | 13,000: missed |
+| lab, 15 s | p99, ms | 181; 174; 177 | 59; 61; 63 | |
+| target, 15 s | tiles/s | 2,174; 2,176; 2,139 | 2,929; 2,961; 2,966 | 3,000: missed |
+| | p99, ms | 5,700; 5,612; 5,992 | 389; 169; 194 | 100: missed |
+| lab, 60 s | p99, ms | | 42; 37; 38 | 40: missed in one run |
+| lab on slow, 60 s | p99, ms | | 133; 140; 142 | 150: met |
+| peak on flash, 10 s | tiles/s | | 11,113; 11,264; 14,628 | 20,000: missed |
+
+Before that change, one run of the lab's load on slow had 162 ms in 60 s, on another machine of the same type. The 15 s figures have not moved: there the p99 is set by the first half second, in which all nodes
+create the same six levels of directories. Two of the peaks are 7% under those of 10f9a6c8. The host withheld more CPU time in those two runs, but the two commits were not alternated, so a cost of the new features is not excluded.
+
+The peak's roofline is close to its target: in virtual time, its first 3 s carry 12,450 to 12,600 tiles/s with 99% of the CAW rate. [cpu-per-tile.md](cpu-per-tile.md) bounds the remaining CPU savings.
+The PGO profile still predates path walks, and was recorded as root. `bench/train-profile` now has the lab's load, but has not been run since. Flash with read leases was not measured.
+
 ## In virtual time
 
 Single runs of `lab_load` at 10f9a6c8, with 64 nodes and `--scene-mb 65.02 --read-tiles --old-tiles unlink --cold-directories --scratch-rate 50`. Each offers 3,000 MB/s.

@@ -1,6 +1,7 @@
 """Generates the inputs of the programs. Each function fills one empty directory."""
 
 import contextlib
+import json
 import os
 import random
 import sqlite3
@@ -10,7 +11,16 @@ from pathlib import Path
 
 # Debian's modules are installed only for this interpreter.
 PYTHON = "/usr/bin/python3"
-PACKAGES = "gdal-bin python3-h5py python3-rasterio python3-zarr rsync sqlite3 unzip"
+SEARCH_PATH = "/usr/bin:/usr/sbin:/usr/local/bin"
+PACKAGES = (
+    "curl gdal-bin git mapproxy nginx-light python3-h5py python3-rasterio python3-zarr rsync "
+    "sqlite3 strace unzip"
+)
+EXECUTABLES = (
+    *("curl", "gdalinfo", "git", "mapproxy-seed", "micromamba", "nginx", "rsync", "sqlite3"),
+    *("strace", "unzip"),
+)
+STREAM_BYTES = 512 << 20
 TILE_COUNT = 200
 TREE_FILE_COUNT = 2000
 SIBLING_COUNT = 50_000
@@ -46,6 +56,24 @@ def write_scene(directory: Path) -> None:
 
 def write_large_scene(directory: Path) -> None:
     write_rasters(directory, ["scene.tif"], 6000)
+
+
+def write_jpeg2000(directory: Path) -> None:
+    write_scene(directory)
+    subprocess.run(["gdal_translate", "-q", "scene.tif", "scene.jp2"], cwd=directory, check=True)
+    (directory / "scene.tif").unlink()
+
+
+def write_mosaic(directory: Path) -> None:
+    write_rasters(directory, [f"{index}.tif" for index in range(OPEN_COUNT)], 256)
+
+
+def write_stream(directory: Path) -> None:
+    (directory / "stream").write_bytes(os.urandom(STREAM_BYTES))
+
+
+def write_nothing(_directory: Path) -> None:
+    pass
 
 
 def write_siblings(directory: Path) -> None:
@@ -122,3 +150,22 @@ def write_tiles(directory: Path) -> None:
     write_random_files(directory / "tiles", TILE_COUNT, 20_000)
     subprocess.run(["tar", "-cf", "tiles.tar", "tiles"], cwd=directory, check=True)
     subprocess.run([PYTHON, "-m", "zipfile", "-c", "tiles.zip", "tiles"], cwd=directory, check=True)
+
+
+def write_repository(directory: Path) -> None:
+    write_random_files(directory, TILE_COUNT, 2000)
+    commit = "git -c user.name=bench -c user.email=bench@localhost commit -qm tiles"
+    script = f"git init -q; git add .; {commit}; git bundle create -q tiles.bundle HEAD"
+    subprocess.run(["bash", "-ec", script], cwd=directory, check=True)
+
+
+def write_conda_package(directory: Path) -> None:
+    write_random_files(directory / "lib", OPEN_COUNT, 2000)
+    (directory / "info").mkdir()
+    index = {"name": "tiles", "version": "1", "build": "0", "build_number": 0, "depends": []}
+    (directory / "info/index.json").write_text(json.dumps(index))
+    (directory / "linux-64").mkdir()
+    archive = directory / "linux-64/tiles-1-0.tar.bz2"
+    script = f"find lib -type f >info/files; tar -cjf {archive} info lib"
+    subprocess.run(["bash", "-ec", script], cwd=directory, check=True)
+    (directory / "explicit.txt").write_text(f"@EXPLICIT\n{archive.as_uri()}\n")

@@ -42,12 +42,12 @@ SimulatedKernel::SimulatedKernel(Runtime& runtime, Filesystem& filesystem, Entry
   filesystem.SetCacheHooks(&cache_);
 }
 
-Task<Result<SimulatedInode*>> SimulatedKernel::LookUpFile(pid_t thread_id) {
+Task<Result<SimulatedInode*>> SimulatedKernel::LookUpFile(pid_t thread_id, PathWalkPointer walk) {
   const SimulatedInode* const known_inode = current_inode_;
   const uint64_t request_version = known_inode != nullptr ? known_inode->attribute_version : 0;
   co_await mount_.QueueRequest();
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                      co_await mount_.filesystem.Lookup(caller_, entry_));
+                      co_await mount_.filesystem.Lookup(caller_, entry_, std::move(walk)));
   if (current_inode_ == nullptr) {
     current_inode_ = &inodes_.emplace_back(mount_, KernelInode{attributes.id, inodes_.size() + 1},
                                            attributes.size);
@@ -60,9 +60,15 @@ Task<Result<SimulatedInode*>> SimulatedKernel::LookUpFile(pid_t thread_id) {
 
 Task<Result<SimulatedKernel::Descriptor>> SimulatedKernel::Open(int flags) {
   const Thread thread(*this);
-  CO_ASSIGN_OR_RETURN(SimulatedInode* const file, co_await LookUpFile(thread.id));
+  const PathHint hint = {
+      .directory = entry_.directory, .names = {entry_.name}, .open_flags = flags};
+  const PathWalkPointer walk =
+      thread.id % 2 == 0 ? mount_.filesystem.BeginWalk(caller_, {&hint, 1}) : nullptr;
+  CO_ASSIGN_OR_RETURN(SimulatedInode* const file, co_await LookUpFile(thread.id, walk));
   co_await mount_.QueueRequest();
-  const auto open = [&] { return mount_.filesystem.Open(caller_, file->inode.id, flags); };
+  const auto open = [&] {
+    return mount_.filesystem.Open(caller_, file->inode.id, flags, /*is_execution=*/false, walk);
+  };
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await cache_.RunOpen(file->inode, flags, open));
   if (flags == O_RDWR) {
     file->read_write_handles.insert(handle);

@@ -70,7 +70,7 @@ class SimulatedKernel final : public Kernel {
   class Thread;
 
   SimulatedInode& GetInode(KernelInode inode) { return inodes_.at(inode.node_id - 1); }
-  Task<Result<SimulatedInode*>> LookUpFile(pid_t thread_id);
+  Task<Result<SimulatedInode*>> LookUpFile(pid_t thread_id, PathWalkPointer walk);
   Task<Status> SetAttributes(SimulatedInode& file, AttributeChanges changes);
   // Sends GETATTR, applies the reply, and returns its size.
   Task<Result<uint64_t>> RequestSize(pid_t thread_id, SimulatedInode& file, bool is_seek);

@@ -74,13 +74,11 @@ PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCa
   std::vector<PathHint> hints;
   for (const CallerPath& path : paths) {
     if (path.has_known_start) {
-      hints.push_back(
-          {.directory = node_ids_.GetInode(path.start_node_id),
-           .names = path.names,
-           .needs_attributes = !call.ChecksOnlyPermissions(),
-           .opens_for_reading = (call.GetOpenFlags().value_or(O_PATH) &
-                                 (O_ACCMODE | O_PATH | O_DIRECTORY | O_CREAT)) == O_RDONLY,
-           .may_have_prefix = path.may_have_prefix});
+      hints.push_back({.directory = node_ids_.GetInode(path.start_node_id),
+                       .names = path.names,
+                       .needs_attributes = !call.ChecksOnlyPermissions(),
+                       .open_flags = call.GetOpenFlags(),
+                       .may_have_prefix = path.may_have_prefix});
     }
   }
   return filesystem_.BeginWalk(caller, hints);

@@ -36,13 +36,17 @@ RequestPrediction::PathUse RequestPrediction::GetPathUse(const SystemCall& call,
     case SYS_mkdir:
     case SYS_mknod:
     case SYS_symlink:
-    case SYS_link:
 #endif
     case SYS_mkdirat:
     case SYS_mknodat:
     case SYS_symlinkat:
-    case SYS_linkat:
       return {.creates_name = is_last_path};
+#ifdef SYS_open
+    case SYS_link:
+#endif
+    case SYS_linkat:
+      // With fs.protected_hardlinks, the kernel checks the permissions of the source.
+      return {.creates_name = is_last_path, .queries_target = !is_last_path};
 #ifdef SYS_open
     case SYS_unlink:
     case SYS_rmdir:

@@ -32,6 +32,7 @@ Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_
 
 Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   MountState& mount = request.GetMount();
+  const PathWalkPointer walk = mount.calls.FinishCall(request.GetThreadId());
   if (mount.kernel.IsWritebackThread(request.GetThreadId())) {
     // Handle 0 is only released. A FLUSH would first wait for the inode lock.
     const fuse_file_info empty_file = {.direct_io = 1, .keep_cache = 1, .noflush = 1};
@@ -48,7 +49,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const auto open = [&]() -> Task<Result<FileHandle>> {
     Result<FileHandle> handle =
         co_await mount.filesystem.Open(request.GetCaller(), request.GetInode(node_id), file.flags,
-                                       (file.flags & kExecutionFlag) != 0);
+                                       (file.flags & kExecutionFlag) != 0, walk);
     // RunOpen then lowers a raised size, from which an append would take its position.
     if (handle && (file.flags & O_ACCMODE) != O_RDONLY) {
       co_await mount.page_expiry.WaitForRenewal();

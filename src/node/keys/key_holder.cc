@@ -52,6 +52,19 @@ Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
   co_return reference;
 }
 
+std::optional<StoredKey> KeyHolder::FindStoredKey(const Session& session, Key key) {
+  const StatePointer state = state_.lock();
+  if (!state || &state->session != &session || !state->rows[key.GetRow()].IsStored(key)) {
+    return std::nullopt;
+  }
+  return StoredKey{AddKey(key), session.GetIncarnation(), recall_counts_[key.GetRow()]};
+}
+
+bool KeyHolder::IsUnrecalled(const Session& session, const StoredKey& key) const {
+  return key.holder == session.GetIncarnation() &&
+         key.recall_count == recall_counts_[key.reference->GetRow()];
+}
+
 void KeyHolder::StartPoll() {
   if (const StatePointer state = state_.lock()) {
     std::ranges::for_each(state->servers, &RequestServer::StartPoll);
@@ -75,6 +88,7 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
     const auto grace_period = co_await state->session.GetMembership().StartGracePeriod();
     co_return grace_period ? Status() : MakeError(ErrorKind::kRevoked);
   }
+  ++recall_counts_[key.GetRow()];
   const KeySet& keys = sets_[key.GetRow()];
   KeyRow& row = state->rows[key.GetRow()];
   // A request for an open key is also meant for the holder of the size key.

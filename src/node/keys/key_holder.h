@@ -8,6 +8,13 @@
 
 namespace diskbound {
 
+// A key as it was when KeyHolder::FindStoredKey returned it.
+struct StoredKey {
+  KeyReference reference;
+  Incarnation holder;
+  uint64_t recall_count = 0;
+};
+
 // A node stores a key before it reads what it will cache. Whoever changes that object first makes
 // the change visible, by a commit, a write lock or an intent, and then calls RecallKey. So either
 // the holder's read sees the change, or the recall finds the key and runs the holder's handler.
@@ -30,6 +37,11 @@ class KeyHolder {
   Task<Result<KeyReference>> Acquire(Session& session, Key key);
   // Like Acquire, but the key is only stored by the next write of its row.
   [[nodiscard]] KeyReference AddKey(Key key) { return sets_[key.GetRow()].AddKey(key); }
+
+  // Returns `key` if peers find it now. Sends no command.
+  std::optional<StoredKey> FindStoredKey(const Session& session, Key key);
+  // Whether `key` has been neither recalled nor voided since. Can be false without a reason.
+  [[nodiscard]] bool IsUnrecalled(const Session& session, const StoredKey& key) const;
 
   // Reads the requests now. Without this call, they are read ten times per heartbeat interval while
   // the node has keys, and otherwise once.
@@ -57,6 +69,8 @@ class KeyHolder {
 
   std::map<KeyKind, RecallHandler> handlers_;
   std::array<KeySet, kKeyRowCount> sets_;
+  // By row.
+  std::array<uint64_t, kKeyRowCount> recall_counts_{};
   std::weak_ptr<SessionState> state_;
 };
 

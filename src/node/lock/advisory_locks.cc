@@ -216,8 +216,10 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   if (escalates) {
     table.Escalate();
   }
-  const bool extends_node_locks =
-      request.range.mode != LockMode::kUnlocked && table.Summarize() != state->listed_ranges;
+  const bool extends_node_locks = request.range.mode != LockMode::kUnlocked &&
+                                  !CanDelegate(state->delegation, table) &&
+                                  table.Summarize() != state->listed_ranges;
+  state->request_time = runtime_.Now();
   CO_RETURN_IF_ERROR(
       co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
@@ -288,9 +290,7 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   if (const auto requester = requesters_.find(request.handle);
       status && requester != requesters_.end() && request.range.mode > state->delegation) {
     requester->second.has_had_lock = true;
-    if (const auto mode = session.HasReadLease()
-                              ? requester->second.delegation_policy.RecordGrant(request.range.mode)
-                              : std::nullopt) {
+    if (const auto mode = requester->second.delegation_policy.RecordGrant(request.range.mode)) {
       session.GetChannel().GetTasks().Spawn(AcquireDelegation(state, request.handle, *mode));
     }
   }

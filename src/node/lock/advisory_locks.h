@@ -25,7 +25,8 @@ namespace diskbound {
 // journal/locks-after-close.md has the alternatives.
 //
 // A node that keeps locking a file lists a delegation in place of its locks, and then grants those
-// that it covers from memory. spec/lock_delegation.pml is the model.
+// that it covers from memory, or after one read of its journal. spec/lock_delegation.pml is the
+// model.
 class AdvisoryLocks {
  public:
   AdvisoryLocks(Runtime& runtime, KeyHolder& keys);
@@ -86,6 +87,8 @@ class AdvisoryLocks {
     LockMode delegation = LockMode::kUnlocked;
     // Set while `listed_ranges` is a delegation.
     KeyReference delegation_key;
+    // Of the last request.
+    Instant request_time{};
     TaskGroup::Reference session_reference = session.GetChannel().GetTasks().AddReference();
   };
   using StatePointer = std::shared_ptr<State>;
@@ -107,6 +110,8 @@ class AdvisoryLocks {
   Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
   // Tries to list a delegation of `mode`, which covers the table if `handle` is its only user.
   Task<> AcquireDelegation(StatePointer state, FileHandle handle, LockMode mode);
+  // Returns the delegation that `key` belongs to once it is idle, unless the node has a read lease.
+  Task<> ReturnIdleDelegation(Session& session, InodeId id, std::weak_ptr<const Key> key);
   // Updates the list again after a heartbeat interval.
   void ScheduleListUpdate(const StatePointer& state);
   // Runs Release in the background.

@@ -91,21 +91,25 @@ Task<Result<bool>> IsSizeCachedByPeer(File& file) {
   if (file.IsUnstored() || AwaitsFirstCommit(inode)) {
     co_return false;
   }
-  if (const uint32_t epoch = inode.lock_epoch; file.size_holder_epoch != epoch) {
+  if (file.size_holder_epoch != inode.lock_epoch) {
     const Key key = {file.id, KeyKind::kSize};
-    const uint32_t size_count = inode.size_change_count;
     CO_ASSIGN_OR_RETURN(const std::vector<PeerHolder> holders, co_await FindHolders(session, key));
     if (session.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
     CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
-    file.is_size_cached_by_peer = !holders.empty();
-    file.size_holder_epoch = epoch;
-    if (holders.empty()) {
-      RecordPushedSize(file, size_count, /*includes_own_kernel=*/false);
-    }
+    RecordSizeHolders(file, !holders.empty());
   }
   co_return file.is_size_cached_by_peer;
+}
+
+void RecordSizeHolders(File& file, bool has_holders) {
+  const Inode& inode = file.buffer->GetLockedInode().GetValue();
+  file.is_size_cached_by_peer = has_holders;
+  file.size_holder_epoch = inode.lock_epoch;
+  if (!has_holders) {
+    RecordPushedSize(file, inode.size_change_count, /*includes_own_kernel=*/false);
+  }
 }
 
 bool MayHaveUnpushedSize(File& file) { return file.CollectSizeChanges() || HasInheritedSize(file); }

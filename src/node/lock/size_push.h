@@ -24,6 +24,8 @@ Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall = Siz
 // Requires the file's mutex and write lock. A peer that opens the file later waits for the next
 // Inode::lock_epoch, so the result holds until the next commit.
 Task<Result<bool>> IsSizeCachedByPeer(File& file);
+// Sets that result, from a read of the key's row that has followed the intent of the last commit.
+void RecordSizeHolders(File& file, bool has_holders);
 
 // Requires the write lock. Returns whether a peer's kernel may lack the committed size, because the
 // push by this node or by an earlier holder of the lock has not ended.

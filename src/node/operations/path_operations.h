@@ -27,6 +27,7 @@ Task<Result<Attributes>> LookUpEntry(
 
 // As Filesystem::Open.
 Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credentials& caller,
-                                  InodeId id, int flags, bool is_execution);
+                                  InodeId id, int flags, bool is_execution,
+                                  const PathWalkPointer& walk);
 
 }  // namespace diskbound

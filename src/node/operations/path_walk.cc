@@ -19,9 +19,13 @@ bool IsSameVersion(const RecordVersionPointer& first, const RecordVersionPointer
 }
 
 // Without a reference, the key stays in the table until the next write of its row.
-Task<> StoreSizeKey(Node& node, Session& session, InodeId id) {
-  const Key key = {id, KeyKind::kSize};
+Task<> StoreKey(Node& node, Session& session, Key key) {
   std::ignore = co_await node.keys.Acquire(session, key);
+}
+
+// An appender's open decides by itself when to store its key.
+bool NeedsKeyAtOnce(int open_flags) {
+  return (open_flags & (O_PATH | O_DIRECTORY | O_EXCL | O_APPEND)) == 0;
 }
 
 }  // namespace
@@ -57,23 +61,33 @@ PathWalk::ReadPointer<Value> PathWalk::StartRead(Session& session, Task<Result<V
 }
 
 Task<Result<PathWalk::LookupResult>> PathWalk::ReadEntry(Node& node, Session& session,
-                                                         EntryName entry, bool opens_file) {
+                                                         EntryName entry,
+                                                         std::optional<KeyKind> key_kind) {
   const Credentials root;
   LookupVersions versions;
   InodeId keyed_id;
+  std::optional<StoredKey> stored_key;
   const auto store_key = [&](const DirectoryEntry& target) {
-    if (opens_file && target.type == DT_REG &&
-        std::exchange(keyed_id, target.inode) != target.inode) {
-      session.GetChannel().GetTasks().Spawn(StoreSizeKey(node, session, target.inode));
+    if (!key_kind || target.type != DT_REG) {
+      return;
+    }
+    const Key key = {target.inode, *key_kind};
+    stored_key = node.keys.FindStoredKey(session, key);
+    if (!stored_key && std::exchange(keyed_id, target.inode) != target.inode) {
+      session.GetChannel().GetTasks().Spawn(StoreKey(node, session, key));
     }
   };
   const Result<Attributes> found =
       co_await LookUpEntry(node, session, root, entry, &versions, store_key);
   if (HasErrorCode(found, ENOENT) && versions.leaf) {
-    co_return LookupResult{std::nullopt, versions};
+    co_return LookupResult{std::nullopt, versions, std::nullopt};
   }
   CO_RETURN_IF_ERROR(found);
-  co_return LookupResult{*found, versions};
+  co_return LookupResult{*found, versions, std::move(stored_key)};
+}
+
+std::optional<KeyKind> PathWalk::GetOpenKeyKind(const EntryName& entry) const {
+  return entry.name == opened_name_ ? std::optional(open_key_kind_) : std::nullopt;
 }
 
 LookupVersions PathWalk::FindCachedVersions(const EntryName& entry) {
@@ -95,8 +109,10 @@ void PathWalk::Prefetch(Session& session, const Credentials& caller,
 
 void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint) {
   constexpr size_t kMaxLookupCount = 16;
-  if (hint.opens_for_reading && !hint.names.empty() && node_.file_keys.NeedsSizeKey(O_RDONLY)) {
+  if (hint.open_flags && NeedsKeyAtOnce(*hint.open_flags) && !hint.names.empty()) {
     opened_name_ = hint.names.back();
+    open_key_kind_ =
+        node_.file_keys.NeedsSizeKey(*hint.open_flags) ? KeyKind::kSize : KeyKind::kOpen;
   }
   InodeId id = hint.directory;
   DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
@@ -134,7 +150,7 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
         {entry, FindCachedVersions(entry),
          duplicate != lookups_.end()
              ? duplicate->read
-             : StartRead(session, ReadEntry(node_, session, entry, entry.name == opened_name_))});
+             : StartRead(session, ReadEntry(node_, session, entry, GetOpenKeyKind(entry)))});
     const std::optional<DirectoryEntry> cached = node_.trie.FindCachedEntry(id, name);
     if (!cached) {
       return;
@@ -206,6 +222,19 @@ std::optional<Inode> PathWalk::FindKnownInode(InodeId id) {
              : std::nullopt;
 }
 
+std::optional<Inode> PathWalk::FindKeyedInode(const Session& session, Key key) {
+  std::optional<Inode> inode = FindKnownInode(key.inode);
+  if (!inode || inode->writer != kNoIncarnation || inode->link_count == 0) {
+    return std::nullopt;
+  }
+  const std::optional<StoredKey>& stored = inodes_.at(key.inode).key;
+  if (!stored || *stored->reference != key || !node_.keys.IsUnrecalled(session, *stored)) {
+    return std::nullopt;
+  }
+  CountBranch("walk.inode_reused_by_open");
+  return inode;
+}
+
 Task<Result<Inode>> PathWalk::ReadPermissions(Session& session, InodeId id) {
   if (std::optional<Inode> known = FindKnownInode(id)) {
     CountBranch("walk.inode_reused");
@@ -267,8 +296,8 @@ Result<Attributes> PathWalk::RecordLookup(const LookupVersions& previous,
   }
   // An inode that was read beside a changed leaf can be older than its entry.
   const bool is_ordered = is_leaf_unchanged || versions.is_inode_read_after_leaf;
-  inodes_[id] = {is_ordered ? versions.inode : nullptr, issue_time,
-                 std::max(min_time_, issue_time)};
+  inodes_[id] = {is_ordered ? versions.inode : nullptr, issue_time, std::max(min_time_, issue_time),
+                 result.key};
   return *result.attributes;
 }
 
@@ -292,7 +321,7 @@ Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& c
   const LookupVersions previous = FindCachedVersions(entry);
   const uint64_t issue_time = node_.reader.AdvanceClock();
   CO_ASSIGN_OR_RETURN(const LookupResult result,
-                      co_await ReadEntry(node_, session, entry, entry.name == opened_name_));
+                      co_await ReadEntry(node_, session, entry, GetOpenKeyKind(entry)));
   co_return RecordLookup(previous, result, issue_time);
 }
 

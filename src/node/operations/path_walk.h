@@ -31,6 +31,9 @@ class PathWalk {
   Task<Result<Inode>> ReadPermissions(Session& session, InodeId id);
   // Returns the result of Filesystem::GetAttributes, if that takes no further command.
   Task<std::optional<Attributes>> FindAttributes(InodeId id);
+  // Returns the unlocked, linked inode of `key` if the walk has read it after the key was stored,
+  // and no recall has followed. It is then as current as a read that follows KeyHolder::Acquire.
+  std::optional<Inode> FindKeyedInode(const Session& session, Key key);
   // These two return the key that answers a lookup of `entry`, or a permission check of `id`, if
   // that takes no wait. Most requests of a walk are answered so, without the cost of RunCall.
   DirectoryKeyPointer FindConfirmedKey(const Credentials& caller, const EntryName& entry);
@@ -60,6 +63,8 @@ class PathWalk {
     // Empty for ENOENT.
     std::optional<Attributes> attributes;
     LookupVersions versions;
+    // The key for the file's open, if it was stored before the inode's read.
+    std::optional<StoredKey> key;
   };
   struct PendingLookup {
     EntryName entry;
@@ -72,6 +77,8 @@ class PathWalk {
     uint64_t issue_time = 0;
     // The highest `min_time_` for which rule W1 allows `version`.
     uint64_t max_time = 0;
+    // As in LookupResult.
+    std::optional<StoredKey> key{};
   };
 
   template <typename Value>
@@ -80,9 +87,10 @@ class PathWalk {
   static Task<> RunRead(ReadPointer<Value> read, Task<Result<Value>> task);
   // Returns false if the current call is cancelled first.
   static Task<bool> WaitForRead(BackgroundRead& read);
-  // Checks no permission. With `opens_file`, also starts to store the key for the open of a file.
+  // Checks no permission. With `key_kind`, also starts to store that key of a regular file.
   static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, EntryName entry,
-                                              bool opens_file);
+                                              std::optional<KeyKind> key_kind);
+  [[nodiscard]] std::optional<KeyKind> GetOpenKeyKind(const EntryName& entry) const;
   LookupVersions FindCachedVersions(const EntryName& entry);
   void PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint);
   // Does nothing if `confirmation_` satisfies rule W1.
@@ -103,8 +111,9 @@ class PathWalk {
   std::vector<std::shared_ptr<BackgroundRead>> reads_;
   ReadPointer<void> confirmation_;
   std::vector<PendingLookup> lookups_;
-  // The last name of a path that the call opens for reading, or empty.
+  // The last name of a path that the call opens, or empty, and the key that such a handle needs.
   std::string opened_name_;
+  KeyKind open_key_kind_ = KeyKind::kOpen;
   // The prefetched attributes of the directory of `target_key_`.
   ReadPointer<Attributes> target_attributes_;
   DirectoryKeyPointer target_key_;

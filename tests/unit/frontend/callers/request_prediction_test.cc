@@ -91,6 +91,13 @@ TEST_F(RequestPredictionTest, RenameWalksBothPaths) {
   EXPECT_FALSE(AcceptsAnyQuery());
 }
 
+TEST_F(RequestPredictionTest, LinkChecksItsSourceAfterBothPaths) {
+  BeginCall(SYS_linkat, {{"a", "file"}, {"a", "new"}});
+  EXPECT_TRUE(EnterDirectory() && LookUpFile() && SendQuery(kRootNodeId) && EnterDirectory());
+  EXPECT_TRUE(SendLookup(directory_, "new", 0) && SendQuery(file_) && SendQuery(directory_));
+  EXPECT_FALSE(AcceptsAnyQuery());
+}
+
 TEST_F(RequestPredictionTest, LookupIsRepeatedAtMostOnce) {
   BeginCall(SYS_statx, {{"a", "file"}});
   EXPECT_TRUE(EnterDirectory() && LookUpFile() && LookUpFile());

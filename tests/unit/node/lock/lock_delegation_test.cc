@@ -10,9 +10,12 @@ class LockDelegationTest : public FencingModeTest {
  protected:
   using enum LockMode;
 
-  static SimulatedClusterOptions GetLeaseOptions() {
+  explicit LockDelegationTest(bool uses_read_leases = true)
+      : cluster_(1, GetLeaseOptions(uses_read_leases)) {}
+
+  static SimulatedClusterOptions GetLeaseOptions(bool uses_read_leases) {
     SimulatedClusterOptions options = GetOptions(3);
-    options.uses_read_leases = true;
+    options.uses_read_leases = uses_read_leases;
     return options;
   }
 
@@ -53,7 +56,7 @@ class LockDelegationTest : public FencingModeTest {
     EXPECT_TRUE(LocksWithoutCommand(index, mode));
   }
 
-  SimulatedCluster cluster_{1, GetLeaseOptions()};
+  SimulatedCluster cluster_;
   std::array<const Operation*, 3> openers_{};
 };
 
@@ -162,6 +165,62 @@ TEST_P(LockDelegationTest, ConcurrentBurstsPassTheChecker) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, LockDelegationTest, testing::Bool(), GetFencingModeName);
+
+class DelegationWithoutLeaseTest : public LockDelegationTest {
+ protected:
+  DelegationWithoutLeaseTest() : LockDelegationTest(/*uses_read_leases=*/false) {}
+
+  // Returns whether the last grant has required a refresh of the kernel's size.
+  bool RepeatLock(size_t index, uint32_t count) {
+    bool needs_refresh = false;
+    for (; count > 0; --count) {
+      EXPECT_EQ(SetLock(index, kExclusive), 0);
+      needs_refresh =
+          cluster_.GetNode(index).filesystem->TakeStalePages(openers_.at(index)->handle);
+      EXPECT_EQ(SetLock(index, kUnlocked), 0);
+    }
+    return needs_refresh;
+  }
+};
+
+TEST_P(DelegationWithoutLeaseTest, RepeatedLocksLeaveTheInodeUnchanged) {
+  RepeatLock(0, DelegationPolicy::kMinThreshold + 1);
+  size_t command_count = 0;
+  cluster_.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& /*plan*/) {
+    command_count += command.sector == openers_[0]->attributes.id.GetAddress().sector ? 1 : 0;
+  };
+  EXPECT_FALSE(RepeatLock(0, 10));
+  cluster_.GetHooks().intercept_command = nullptr;
+  EXPECT_EQ(command_count, 0);
+}
+
+// A peer can have written under a lock of its own until the delegation was listed.
+TEST_P(DelegationWithoutLeaseTest, FirstDelegatedGrantRefreshesTheSize) {
+  RepeatLock(0, DelegationPolicy::kMinThreshold - 1);
+  ASSERT_EQ(SetLock(0, kExclusive), 0);
+  cluster_.GetNode(0).filesystem->TakeStalePages(openers_[0]->handle);
+  ASSERT_EQ(SetLock(0, kUnlocked), 0);
+  EXPECT_TRUE(RepeatLock(0, 1));
+}
+
+TEST_P(DelegationWithoutLeaseTest, GrantNoticesATakeover) {
+  RepeatLock(0, DelegationPolicy::kMinThreshold + 1);
+  cluster_.PauseNode(0);
+  EXPECT_EQ(SetLock(1, kExclusive), 0);
+  cluster_.ResumeNode(0);
+  EXPECT_EQ(SetLock(0, kExclusive), EAGAIN);
+}
+
+TEST_P(DelegationWithoutLeaseTest, CrashOfAnIdleNodeDelaysNoLock) {
+  RepeatLock(0, DelegationPolicy::kMinThreshold + 1);
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 10);
+  cluster_.CrashNode(0);
+  const Instant start = cluster_.GetWorld().Now();
+  EXPECT_EQ(SetLock(1, kExclusive), 0);
+  EXPECT_LT(cluster_.GetWorld().Now() - start, cluster_.GetLeasePeriod() / 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, DelegationWithoutLeaseTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace
 }  // namespace diskbound

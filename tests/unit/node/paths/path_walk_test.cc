@@ -22,10 +22,9 @@ class PathWalkTest : public DirectoryKeyFixture {
     CHECK(Run(SendLookup({outer_, "file"})));
     return id;
   }
-  void BeginWalk(std::vector<std::string> names, bool opens_for_reading = false) {
-    const PathHint hint = {.directory = outer_name_.directory,
-                           .names = std::move(names),
-                           .opens_for_reading = opens_for_reading};
+  void BeginWalk(std::vector<std::string> names, std::optional<int> open_flags = std::nullopt) {
+    const PathHint hint = {
+        .directory = outer_name_.directory, .names = std::move(names), .open_flags = open_flags};
     walk_ = first_.BeginWalk(user_, {&hint, 1});
   }
   // Sends the GETATTR and the LOOKUP of each component.
@@ -37,6 +36,10 @@ class PathWalkTest : public DirectoryKeyFixture {
       CO_ASSIGN_OR_RETURN(current, co_await first_.Lookup(user_, entry, walk_));
     }
     co_return current;
+  }
+  std::optional<uint64_t> GetSizeAtOpen(InodeId id) {
+    return first_.GetSizeAtOpen(
+        Run(first_.Open(user_, id, O_RDONLY, /*is_execution=*/false, walk_)).value());
   }
   void TearDown() override {
     DirectoryKeyFixture::TearDown();
@@ -68,13 +71,48 @@ TEST_P(PathWalkTest, WalkStoresTheKeyOfItsOpen) {
   // The first open also stores a key for the whole kernel.
   ASSERT_OK(Run(first_.Open(root_, WriteDurably(second_, "other", "text"), O_RDONLY)));
   const InodeId id = WriteDurably(second_, "tile", "text");
-  BeginWalk({"tile"}, /*opens_for_reading=*/true);
+  BeginWalk({"tile"}, O_RDONLY);
   ASSERT_OK(Run(WalkPath({"tile"})));
   world_.RunFor(5ms);
   HoldCommands([this](const LunCommand& command) { return IsKeyWrite(command); });
   const auto opened = world_.Start(process_, first_.Open(user_, id, O_RDONLY));
   ASSERT_TRUE(world_.RunUntil([&] { return opened->has_value(); }, 100ms));
   EXPECT_TRUE(opened->value());
+}
+
+TEST_P(PathWalkTest, ReopenSendsNoCommandAfterItsWalk) {
+  first_.SetCacheHooks(&hooks_);
+  const InodeId id = WriteDurably(second_, "tile", "text");
+  ASSERT_EQ(ReadText(first_, "tile"), "text");
+  BeginWalk({"tile"}, O_RDWR);
+  ASSERT_OK(Run(WalkPath({"tile"})));
+  const Instant start_time = world_.Now();
+  EXPECT_EQ(GetSizeAtOpen(id), 4);
+  EXPECT_EQ(world_.Now(), start_time);
+}
+
+TEST_P(PathWalkTest, ReopenReadsTheInodeAgainAfterARecall) {
+  first_.SetCacheHooks(&hooks_);
+  const InodeId id = WriteDurably(second_, "tile", "text");
+  ASSERT_EQ(ReadText(first_, "tile"), "text");
+  BeginWalk({"tile"}, O_RDONLY);
+  ASSERT_OK(Run(WalkPath({"tile"})));
+  ASSERT_OK(Run(ChangeAttributes(second_, id, {.size = 9})));
+  EXPECT_EQ(GetSizeAtOpen(id), 9);
+}
+
+TEST_P(PathWalkTest, OpenDoesNotUseAnInodeThatPrecedesItsKey) {
+  first_.SetCacheHooks(&hooks_);
+  const InodeId id = WriteDurably(second_, "tile", "text");
+  ASSERT_OK(Run(SendLookup(MakeName("tile"))));
+  HoldCommands([this](const LunCommand& command) {
+    return command.initiator == "first" && IsKeyWrite(command);
+  });
+  BeginWalk({"tile"}, O_RDONLY);
+  ASSERT_OK(Run(WalkPath({"tile"})));
+  ASSERT_OK(Run(ChangeAttributes(second_, id, {.size = 9})));
+  ReleaseCommands();
+  EXPECT_EQ(GetSizeAtOpen(id), 9);
 }
 
 TEST_P(PathWalkTest, KeyIsNotUsedAfterAnUnnoticedTakeover) {

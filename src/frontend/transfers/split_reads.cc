@@ -110,10 +110,13 @@ Task<Result<ReadResult>> SplitReads::ReadAfterPreviousPart(Transfer transfer) {
   RecordPart(transfer, {});
   const bool is_adjacent = previous.version && previous.end_offset == transfer.offset;
   // A read of a changing file's current version waits for its writer, so the inspection comes
-  // first.
-  const bool inspects_first = is_adjacent && previous.is_changing;
-  bool is_continuation = inspects_first && co_await IsContinuation(transfer);
-  bool is_changing = is_continuation;
+  // first. So it does after a full part, because a continuation need not read the inode.
+  uint64_t next_inspection_offset = is_adjacent ? previous.next_inspection_offset : 0;
+  const bool may_save_read = previous.is_full && !previous.may_have_unknown_successor &&
+                             transfer.offset >= next_inspection_offset;
+  const bool inspects_first = is_adjacent && (previous.is_changing || may_save_read);
+  bool is_continuation = inspects_first && co_await IsContinuation(transfer, next_inspection_offset);
+  bool is_changing = is_continuation && previous.is_changing;
   ReadResult result;
   if (!is_continuation) {
     CO_ASSIGN_OR_RETURN(result, co_await ReadCurrentVersion(transfer));
@@ -122,7 +125,7 @@ Task<Result<ReadResult>> SplitReads::ReadAfterPreviousPart(Transfer transfer) {
       if (previous.may_have_unknown_successor) {
         co_return MakeError(EINTR);
       }
-      is_continuation = co_await IsContinuation(transfer);
+      is_continuation = co_await IsContinuation(transfer, next_inspection_offset);
     }
   }
   if (previous.version && is_continuation) {
@@ -130,7 +133,7 @@ Task<Result<ReadResult>> SplitReads::ReadAfterPreviousPart(Transfer transfer) {
                         co_await ReadEarlierVersion(transfer, std::move(*previous.version)));
   }
   RecordPart(transfer,
-             {.version = GetVersionUnlessShort(transfer, result), .is_changing = is_changing});
+             {.version = GetVersionUnlessShort(transfer, result), .is_changing = is_changing, .is_full = transfer.HasMaxPageCount(), .next_inspection_offset = next_inspection_offset});
   co_return result;
 }
 
@@ -166,10 +169,14 @@ Task<Result<ReadResult>> SplitReads::ReadEarlierVersion(Transfer transfer, FileV
   co_return result;
 }
 
-Task<bool> SplitReads::IsContinuation(Transfer transfer) {
+Task<bool> SplitReads::IsContinuation(Transfer transfer, uint64_t& next_inspection_offset) {
+  constexpr uint64_t kInspectionDistance = 32 * kMaxTransferSize;
   const TransferOrigin origin = co_await inspector_.FindOrigin(transfer);
-  co_return origin.kind == TransferOrigin::Kind::kSynchronous&& origin.call.GetReadOffset() !=
-      transfer.offset;
+  const bool is_synchronous = origin.kind == TransferOrigin::Kind::kSynchronous;
+  if (!is_synchronous || origin.call_size == transfer.size) {
+    next_inspection_offset = transfer.offset + kInspectionDistance;
+  }
+  co_return (is_synchronous && origin.call.GetReadOffset() != transfer.offset);
 }
 
 void SplitReads::RecordPart(const Transfer& transfer, Part part) {

@@ -9,7 +9,7 @@
 namespace diskbound {
 
 // No request says that it is a part. The parts of a synchronous read arrive one after another, and
-// the thread is inspected if the file has changed in between. Those of an asynchronous read arrive
+// the thread is inspected if the file has changed in between, or if that may save a round trip. Those of an asynchronous read arrive
 // without waiting for replies, so the first is read only when all have arrived.
 class SplitReads {
  public:
@@ -30,6 +30,10 @@ class SplitReads {
     bool is_changing = false;
     // Whether a part may follow that no inspection can recognize.
     bool may_have_unknown_successor = false;
+    // Whether it had the most pages, as every part but the last has.
+    bool is_full = false;
+    // An inspection has found a call that needs no parts. The next one is due at this offset.
+    uint64_t next_inspection_offset = 0;
   };
   // Adjacent reads of one thread that have all arrived before the first is served. Its version is
   // valid for each of them, whichever calls they belong to.
@@ -57,7 +61,8 @@ class SplitReads {
   Task<Result<ReadResult>> ReadCurrentVersion(Transfer transfer);
   Task<Result<ReadResult>> ReadEarlierVersion(Transfer transfer, FileVersion version);
   // Whether a synchronous call that has started at a lower offset has sent `transfer`.
-  Task<bool> IsContinuation(Transfer transfer);
+  // Otherwise it may set `next_inspection_offset`.
+  Task<bool> IsContinuation(Transfer transfer, uint64_t& next_inspection_offset);
   void RecordPart(const Transfer& transfer, Part part);
 
   Runtime& runtime_;

@@ -1,7 +1,7 @@
 // The lookup and the open, which Create combines if its name exists.
 #pragma once
 
-#include "node/api/types.h"
+#include "node/api/filesystem.h"
 #include "node/operations/node.h"
 
 namespace diskbound {

@@ -115,7 +115,8 @@ Task<Result<ReadResult>> SplitReads::ReadAfterPreviousPart(Transfer transfer) {
   const bool may_save_read = previous.is_full && !previous.may_have_unknown_successor &&
                              transfer.offset >= next_inspection_offset;
   const bool inspects_first = is_adjacent && (previous.is_changing || may_save_read);
-  bool is_continuation = inspects_first && co_await IsContinuation(transfer, next_inspection_offset);
+  bool is_continuation =
+      inspects_first && co_await IsContinuation(transfer, next_inspection_offset);
   bool is_changing = is_continuation && previous.is_changing;
   ReadResult result;
   if (!is_continuation) {
@@ -132,8 +133,10 @@ Task<Result<ReadResult>> SplitReads::ReadAfterPreviousPart(Transfer transfer) {
     CO_ASSIGN_OR_RETURN(result,
                         co_await ReadEarlierVersion(transfer, std::move(*previous.version)));
   }
-  RecordPart(transfer,
-             {.version = GetVersionUnlessShort(transfer, result), .is_changing = is_changing, .is_full = transfer.HasMaxPageCount(), .next_inspection_offset = next_inspection_offset});
+  RecordPart(transfer, {.version = GetVersionUnlessShort(transfer, result),
+                        .is_changing = is_changing,
+                        .is_full = transfer.HasMaxPageCount(),
+                        .next_inspection_offset = next_inspection_offset});
   co_return result;
 }
 

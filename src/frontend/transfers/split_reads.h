@@ -9,8 +9,9 @@
 namespace diskbound {
 
 // No request says that it is a part. The parts of a synchronous read arrive one after another, and
-// the thread is inspected if the file has changed in between, or if that may save a round trip. Those of an asynchronous read arrive
-// without waiting for replies, so the first is read only when all have arrived.
+// the thread is inspected if the file has changed in between, or if that may save a round trip.
+// Those of an asynchronous read arrive without waiting for replies, so the first is read only when
+// all have arrived.
 class SplitReads {
  public:
   SplitReads(Runtime& runtime, Filesystem& filesystem, Kernel& kernel, TransferInspector& inspector)

@@ -63,6 +63,16 @@ TEST_P(LossMarkTest, EveryRenameAndLinkFailsOnEveryNode) {
   }
 }
 
+TEST_P(LossMarkTest, LinkFailsOnANodeWithoutAHandle) {
+  second_.Release(peer_handle_);
+  RejoinAfterTakeover();
+  EXPECT_EQ(Link(second_), EIO);
+  // The next holder of the write lock replaces the void lock by the mark.
+  const FileHandle handle = OpenAndOverwrite(first_);
+  ASSERT_EQ(Sync(first_, handle), 0);
+  EXPECT_EQ(Link(second_), EIO);
+}
+
 TEST_P(LossMarkTest, SyncReportsTheLossOnceAndOnlyThroughAnOlderHandle) {
   EXPECT_EQ(Sync(second_, peer_handle_), EIO);
   EXPECT_EQ(Sync(second_, peer_handle_), 0);

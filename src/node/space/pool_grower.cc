@@ -37,6 +37,13 @@ uint64_t PoolGrower::GetLowWatermark() const {
          std::min(pool_.GetFragmentCount(), (size_policy_.GetTargetSize() - watermark) / 3);
 }
 
+Task<Result<bool>> PoolGrower::GrowUnlessFull() {
+  if (IsSearchFutile(monitor_.GetSummary())) {
+    co_return false;
+  }
+  co_return co_await GrowPool(/*trusts_hints=*/true);
+}
+
 Task<Result<bool>> PoolGrower::GrowPool(bool trusts_hints) {
   if (records_.GetUnusedRecordCount() == 0) {
     co_return reservations_.GetShortfall() == 0 ? true
@@ -79,7 +86,7 @@ Task<Result<std::vector<GroupSearch::Candidate>>> PoolGrower::SelectPartialGroup
     }
     co_return co_await search_.FindPartialGroups(
         std::min(block_count, fragment_target - fragment_count),
-        std::min(kMaxSmallFileGroupCount, max_group_count));
+        std::min(kMaxSmallFileGroupCount, max_group_count), region_search_.GetEndRegion());
   }
   CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> groups,
                       co_await search_.FindReusableGroups());
@@ -120,7 +127,7 @@ Task<Result<bool>> PoolGrower::GrowFromRegionMaps(uint64_t block_count) {
         kBlocksPerGroup * std::min((missing_count + kBlocksPerGroup - 1) / kBlocksPerGroup,
                                    unused_count - candidates.size());
     CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> regions,
-                        co_await region_search_.FindRegions(whole_count, monitor_.GetGroupCount()));
+                        co_await region_search_.FindRegions(whole_count));
     candidates.insert(candidates.end(), regions.begin(), regions.end());
     if (candidates.empty()) {
       break;
@@ -207,6 +214,17 @@ Task<Result<bool>> PoolGrower::GrowPastDamagedGroups(bool trusts_hints) {
       co_return has_grown;
     }
   }
+}
+
+// On a small volume, a search costs little and also finds what damaged counters hide.
+bool PoolGrower::IsSearchFutile(const SpaceSummary& summary) const {
+  constexpr uint64_t kMaxSmallRegionCount = 1024;
+  // The node's own usage in `summary` is more recent than its heartbeat.
+  const uint64_t pool_block_count =
+      summary.pool_block_count - std::min(summary.pool_block_count, summary.own_pool_block_count) +
+      records_.GetUnconsumedCount();
+  return runner_.GetSuperblock().GetRegionCount(monitor_.GetGroupCount()) > kMaxSmallRegionCount &&
+         summary.available_block_count <= pool_block_count;
 }
 
 bool PoolGrower::HasShortfallAndDamage() const {

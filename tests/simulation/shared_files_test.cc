@@ -56,15 +56,14 @@ class SharedFilesTest : public ContentionFixture {
     node.Release(handle);
     co_return status ? flush_status : status;
   }
-  // Records the longest time from the return of node 0's open to that of its write. Its first open
-  // precedes all claims, and so takes no lock.
+  // Records the longest time from the return of node 0's open to that of its write.
   Task<Status> OpenAndAppend(size_t index) {
     Filesystem& node = GetFilesystem(index);
     co_return co_await RunWithOpenFile(
         node, O_WRONLY | O_APPEND, [&](FileHandle handle) -> Task<Status> {
           const Instant start_time = GetWorld().Now();
           const Status status = co_await node.Write(caller, handle, std::nullopt, record);
-          if (index == 0 && loops[0].success_count > 0) {
+          if (index == 0) {
             max_write_time_ = std::max(max_write_time_, GetWorld().Now() - start_time);
           }
           co_return status;

@@ -8,14 +8,18 @@ using namespace std::chrono_literals;
 
 class HolderSearchTest : public KeyFixture {
  protected:
-  // Appends through `first_`, and runs `action` before the intent of its lock reaches the device.
-  void AppendWithLateIntent(absl::FunctionRef<void()> action) {
+  Task<Status> WriteAtEnd(FileHandle handle) {
+    const Bytes data(3);
+    co_return co_await first_.Write(root_, handle, data.size(), data);
+  }
+  // Writes through `first_`, and runs `action` before the intent of its lock reaches the device.
+  void WriteWithLateIntent(absl::FunctionRef<void()> action) {
     const FileHandle handle = OpenFile(first_, O_WRONLY);
     InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
       plan.is_held = command.kind == Command::Kind::kCompareAndWrite &&
                      command.sector == file_.GetAddress().sector;
     });
-    const auto result = world_.Start(process_, Append(first_, handle, "new"));
+    const auto result = world_.Start(process_, WriteAtEnd(handle));
     world_.RunFor(20ms);
     action();
     ASSERT_FALSE(result->has_value());
@@ -36,18 +40,18 @@ TEST_P(HolderSearchTest, FirstWriteReadsTheRowOnceBesideTheCommit) {
     }
     commit_time = IsCommit(command) ? world_.Now() : commit_time;
   });
-  ASSERT_OK(Run(Append(first_, handle, "new")));
+  ASSERT_OK(Run(WriteAtEnd(handle)));
   ASSERT_EQ(read_times.size(), 1);
   EXPECT_LE(read_times.front(), commit_time);
 }
 
 TEST_P(HolderSearchTest, FindsAPageKeyThatPrecedesTheIntent) {
-  AppendWithLateIntent([&] { MapFile(second_, O_RDONLY); });
+  WriteWithLateIntent([&] { MapFile(second_, O_RDONLY); });
   EXPECT_THAT(second_hooks_.events, testing::Contains("drop"));
 }
 
 TEST_P(HolderSearchTest, FindsASizeKeyThatPrecedesTheIntent) {
-  AppendWithLateIntent([&] { OpenFile(second_, O_RDONLY); });
+  WriteWithLateIntent([&] { OpenFile(second_, O_RDONLY); });
   EXPECT_EQ(second_hooks_.sizes[file_], 6);
 }
 

@@ -156,7 +156,7 @@ def measure_program(
 ) -> Figures:
     runs: dict[str, list[Figures]] = {name: [] for name in filesystems}
     # This run also warms the local disk's cache.
-    expected = filesystems["local"].run_program(program, 0, is_traced=True)
+    expected = filesystems["local"].run_program(program, 0)
     for run_index in range(run_count):
         for name, filesystem in filesystems.items():
             run = filesystem.run_program(program, run_index)
@@ -169,7 +169,10 @@ def measure_program(
     }
     for name, own_runs in runs.items():
         figures[f"{name}_max_seconds"] = max(run["seconds"] for run in own_runs)
-    figures["call_count"] = sum(call.observes_filesystem for call in expected.calls)
+    # A program's calls depend on the filesystem, for example on st_blksize.
+    measured = next(iter(select_measured(filesystems).values()))
+    calls = measured.run_program(program, 0, is_traced=True).calls
+    figures["call_count"] = sum(call.observes_filesystem for call in calls)
     figures["floor_seconds"] = (
         figures["local_seconds"] + figures["call_count"] * clusters.LATENCY_SECONDS
     )

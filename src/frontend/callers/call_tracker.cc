@@ -74,11 +74,13 @@ PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCa
   std::vector<PathHint> hints;
   for (const CallerPath& path : paths) {
     if (path.has_known_start) {
-      hints.push_back({.directory = node_ids_.GetInode(path.start_node_id),
-                       .names = path.names,
-                       .needs_attributes = !call.ChecksOnlyPermissions(),
-                       .open_flags = call.GetOpenFlags(),
-                       .may_have_prefix = path.may_have_prefix});
+      hints.push_back(
+          {.directory = node_ids_.GetInode(path.start_node_id),
+           .names = path.names,
+           .needs_attributes = !call.ChecksOnlyPermissions(),
+           .open_flags = call.GetOpenFlags(),
+           .changes_entry = &path == &paths.back() && RequestPrediction::ChangesEntry(call),
+           .may_have_prefix = path.may_have_prefix});
     }
   }
   return filesystem_.BeginWalk(caller, hints);

@@ -67,8 +67,9 @@ a fault within that time.
 **The early read of the key row** must follow the commit checks, and not run beside them. Otherwise a holder of a contents key could store its page key after
 that read, open the file from its cache, and release the contents key before the check for it.
 
-**It first made a slow appender slower.** The longest write in `SlowAppenderKeepsTheLockFromItsOpenToItsWrite` rose from under 20 round trips to 22 and 32. That write
-follows the node's first open, which precedes all claims and takes no lock. A file's first append now makes no early read, since logs usually have holders.
+**`SlowAppenderKeepsTheLockFromItsOpenToItsWrite` is sensitive to any change of timing.** Its longest write, whose limit is 20 round trips, took 22 to 41 with three
+conditions for the early read. After the merge of snapshots, it took 23 without that read too. In the one run that was traced, the longest was the slow node's first write, and later ones took 7 to 9.
+The first open precedes all claims, so it takes no lock, and its write queues. This is open. A file's first append makes no early read, since logs usually have holders.
 
 **`st_blksize`** is 512 KiB for files from 16 MiB on, so `cat` and `cp` out of the volume send a quarter of the reads. Python's buffered reader then transfers four times as
 much after each seek. 1 MiB would be split at most alignments, and would make a read after a write commit. glibc's `fread`, and so GDAL, uses 8 KiB in any case.
@@ -80,12 +81,17 @@ by three per turn in a shared log or counter. They replace CAWs of key lists and
 
 ## Missed targets
 
+[The manual](../docs/manual/performance.md#programs-on-modest) has the times, from 71f2cd3d. Their geometric mean is 1.7 times faster than 0.3.2, against a target of 5, and 2.0 times the
+floor. No design without a clock can meet that target: the floor itself is only 3.4 times faster. Of the writers, only conda is 5 times faster (6.9). unzip gains 3.5,
+Zarr 3.1, git clone 2.8, `tar -x` 1.9, rsync 1.8, `cp -a` 1.6 and `rm` 1.4. Two results are unexplained: read leases slow rsync, conda and `rm` by 40%, and ENVI, Shapefile and
+rasterio send fewer commands than in 0.3.2 but are about 4% slower, on a busier machine. ACLs have doubled the calls of `ls -l`, which now asks for each file's.
+
 | target | profile | what it would take |
 | --- | --- | --- |
 | `tar -x`, `cp -a`, unzip, rsync and Zarr, 5 times faster | A create takes 4 round trips: lookup, intents, directory times, commit. Each `fchmod`, `futimens` and `close` takes 2, and one more by path. rsync makes six changes per file. | Buffering attribute changes, which weakens the first guarantee. Answering the lookup of a create from the cache was considered and not built: the kernel would refuse calls on unconfirmed permissions. |
 | `rm -rf`, 5 times faster | 4 per file, like a create. | At most 3 without that lookup. |
 | mapproxy-seed, 3 times local | About 50 per tile, 35 of them for a lock file that it creates, locks, writes, truncates, unlinks and closes. `ftruncate` takes 7: two reads, two commits and a push. | One commit for the writes and the truncation would save 2. Not built, because a failed hole punch discards the buffer. |
-| gdal2tiles, twice local | Over half of its round trips are 8 KiB reads of the scene. | Read leases. |
+| gdal2tiles, twice local | 2.6 times. Almost half of its round trips are 8 KiB reads of the scene. | Read leases. |
 | a first lock in 1 | Its list is a block, so it takes an inode read, a commit and a refresh. | A lock in the inode's own sector, and still 2. |
 | one stream at 2.5 GB/s | FUSE sends at most 1 MiB per request, and each `read` call takes a round trip, so `dd bs=1M` cannot pass 1 GB/s at 1 ms. `cp` within the volume and `sendfile` move 64 or 128 KiB per round trip. | Recognizing the parts of one `sendfile` by the call counter. Not tried. |
 | rewrites | `open` with `O_TRUNC` of an existing file takes about 12, and releases the write lock that the first write takes again. A commit that frees blocks first reads their bitmap. | Keeping that lock would mark the file as having lost writes after a crash. A cached bitmap would miscompare whenever peers free into the group. |

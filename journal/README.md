@@ -447,6 +447,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1522: each handover of a write lock recalled all size keys](bug-1522-handover-recalls-size-keys.md)
 - [Bug 1524: identity checks doubled the round trips on SCSI](bug-1524-identity-checks-double-latency.md)
 - [1528: the service gave up on a late LUN](bug-1528-late-lun.md)
+- [Bug 1530: four conda environments of 100 files took 145 s](bug-1530-slow-conda-environments.md)
 - [Bug 1541: a clone's mount reset the LUN once per node, or reported its name as in use](bug-1541-mounting-a-clone.md)
 - [Bug 1542: an added designator stopped all paths](bug-1542-added-designator-stops-paths.md)
 - [Bug 1543: the node ignored capabilities](bug-1543-capabilities.md)

@@ -42,7 +42,7 @@ call. The waste was in locks, links and rewrites. The disk server's trace then s
 | --- | --- | --- | --- |
 | lock; unlock | inode or bitmap, intent, commit, inode for the kernel's size | Delegations no longer need a read lease. A grant reads the journal, and only the first refreshes the size. | 4; 3 to 1; 0, from the seventh |
 | `link` | the walk twice, the source three times, then the transaction | The kernel checks the source after both paths, which the prediction lacked. A source without a write lock is checked in the transaction. | 9 to 5, one of them for the directory's times |
-| `open` with `O_RDWR` or `O_WRONLY` | walk, key, inode | The walk stores the key, as it did for `O_RDONLY`. | 3 to 2 |
+| `open` with `O_RDWR` or `O_WRONLY` | walk, key, inode | The walk stores the key, as it did for `O_RDONLY`. | 3 to 2, by reading the code |
 | `open` within a second of a `close` | walk, inode | The OPEN uses the walk's inode if the key was stored before that read and no recall of its row has followed. | 2 to 1 |
 | first `write` after an `fsync` | intent, commit, key row for pages, key row for sizes | One read of the row, beside the commit. | 4 to 2 |
 | `flistxattr` | inode, and its validation | One read if the inode has no list. | 2 to 1, by reading the code |
@@ -90,8 +90,8 @@ rasterio send fewer commands than in 0.3.2 but are about 4% slower, on a busier 
 | --- | --- | --- |
 | `tar -x`, `cp -a`, unzip, rsync and Zarr, 5 times faster | A create takes 4 round trips: lookup, intents, directory times, commit. Each `fchmod`, `futimens` and `close` takes 2, and one more by path. rsync makes six changes per file. | Buffering attribute changes, which weakens the first guarantee. Answering the lookup of a create from the cache was considered and not built: the kernel would refuse calls on unconfirmed permissions. |
 | `rm -rf`, 5 times faster | 4 per file, like a create. | At most 3 without that lookup. |
-| mapproxy-seed, 3 times local | About 50 per tile, 35 of them for a lock file that it creates, locks, writes, truncates, unlinks and closes. `ftruncate` takes 7: two reads, two commits and a push. | One commit for the writes and the truncation would save 2. Not built, because a failed hole punch discards the buffer. |
+| mapproxy-seed, 3 times local | 21 times. About 50 round trips per tile, 30 of them for a lock file that it creates, locks, writes, truncates, unlinks and closes. `ftruncate` takes 7: two reads, two commits and a push. | One commit for the writes and the truncation would save 2. Not built, because a failed hole punch discards the buffer. |
 | gdal2tiles, twice local | 2.6 times. Almost half of its round trips are 8 KiB reads of the scene. | Read leases. |
 | a first lock in 1 | Its list is a block, so it takes an inode read, a commit and a refresh. | A lock in the inode's own sector, and still 2. |
 | one stream at 2.5 GB/s | FUSE sends at most 1 MiB per request, and each `read` call takes a round trip, so `dd bs=1M` cannot pass 1 GB/s at 1 ms. `cp` within the volume and `sendfile` move 64 or 128 KiB per round trip. | Recognizing the parts of one `sendfile` by the call counter. Not tried. |
-| rewrites | `open` with `O_TRUNC` of an existing file takes about 12, and releases the write lock that the first write takes again. A commit that frees blocks first reads their bitmap. | Keeping that lock would mark the file as having lost writes after a crash. A cached bitmap would miscompare whenever peers free into the group. |
+| rewrites | `open` with `O_TRUNC` of an existing file took 14 before the early read, and releases the write lock that the first write takes again. A commit that frees blocks first reads their bitmap. | Keeping that lock would mark the file as having lost writes after a crash. A cached bitmap would miscompare whenever peers free into the group. |

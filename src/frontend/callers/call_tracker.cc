@@ -78,8 +78,7 @@ PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCa
           {.directory = node_ids_.GetInode(path.start_node_id),
            .names = path.names,
            .needs_attributes = !call.ChecksOnlyPermissions(),
-           .opens_for_reading = (call.GetOpenFlags().value_or(O_PATH) &
-                                 (O_ACCMODE | O_PATH | O_DIRECTORY | O_CREAT)) == O_RDONLY,
+           .open_flags = call.GetOpenFlags(),
            .changes_entry = &path == &paths.back() && RequestPrediction::ChangesEntry(call),
            .may_have_prefix = path.may_have_prefix});
     }

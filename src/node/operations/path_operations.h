@@ -1,7 +1,7 @@
 // The lookup and the open, which Create combines if its name exists.
 #pragma once
 
-#include "node/api/types.h"
+#include "node/api/filesystem.h"
 #include "node/operations/node.h"
 
 namespace diskbound {
@@ -27,6 +27,7 @@ Task<Result<Attributes>> LookUpEntry(
 
 // As Filesystem::Open.
 Task<Result<FileHandle>> OpenFile(Node& node, Session& session, const Credentials& caller,
-                                  InodeId id, int flags, bool is_execution);
+                                  InodeId id, int flags, bool is_execution,
+                                  const PathWalkPointer& walk);
 
 }  // namespace diskbound

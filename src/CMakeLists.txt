@@ -27,6 +27,7 @@ set(session_layers ${shared} node/api node/inode node/volume node/transaction no
 add_module(node/directory USES ${session_layers})
 add_module(node/preservation USES ${session_layers} node/directory)
 add_module(node/projects USES ${session_layers} node/membership)
+add_module(node/quota USES ${session_layers} node/membership node/projects)
 add_module(node/keys USES ${session_layers} node/membership)
 add_module(node/paths USES ${session_layers} node/keys)
 add_module(node/file USES ${session_layers} node/keys)
@@ -35,7 +36,7 @@ add_module(node/contents USES ${session_layers} node/membership node/keys node/f
 # Implements node/api/filesystem.h, so the users of that header link it.
 add_module(node/operations
   USES ${session_layers} node/membership node/directory node/keys node/paths node/file node/lock
-       node/contents node/preservation node/projects)
+       node/contents node/preservation node/projects node/quota)
 
 add_module(frontend USES ${shared} node/api LIBRARIES diskbound_node_operations PkgConfig::fuse3)
 

@@ -35,6 +35,18 @@ uint64_t CountBlocks(const std::vector<BlockRun>& runs) {
   return count;
 }
 
+nlohmann::ordered_json ConvertDifferencesToJson(const CheckReport& report) {
+  auto objects = nlohmann::ordered_json::array();
+  for (const UsageDifference& project : report.usage_differences) {
+    objects.push_back({{"path", project.path},
+                       {"counted_block_count", project.counted.block_count},
+                       {"counted_inode_count", project.counted.inode_count},
+                       {"found_block_count", project.found.block_count},
+                       {"found_inode_count", project.found.inode_count}});
+  }
+  return objects;
+}
+
 nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
   auto quarantines = nlohmann::ordered_json::array();
   for (const auto& [incarnation, runs] : report.quarantined_runs) {
@@ -55,6 +67,7 @@ nlohmann::ordered_json ConvertToJson(const CheckReport& report) {
           {"directory_count", report.directory_count},
           {"orphan_inode_count", report.orphan_inode_count},
           {"quarantines", quarantines},
+          {"usage_differences", ConvertDifferencesToJson(report)},
           {"missing_labels", report.missing_labels},
           {"is_in_maintenance", report.is_in_maintenance}};
 }
@@ -83,6 +96,15 @@ void PrintReport(const CheckReport& report) {
   for (const auto& [incarnation, runs] : report.quarantined_runs) {
     fmt::print(std::cout, "incarnation {} has {} in quarantine\n", incarnation,
                format_blocks(CountBlocks(runs)));
+  }
+  for (const UsageDifference& project : report.usage_differences) {
+    fmt::print(std::cout,
+               "the project {} has {} in {} files, but its quota counts {} in {}; run `diskbound "
+               "project recount`\n",
+               QuoteText(project.path), format_blocks(project.found.block_count),
+               project.found.inode_count,
+               format_blocks(std::max<int64_t>(project.counted.block_count, 0)),
+               project.counted.inode_count);
   }
   for (const std::string& label : report.missing_labels) {
     fmt::print(std::cout, "the volume lacks {}; `diskbound fsck --repair` adds it\n", label);

@@ -4,7 +4,9 @@
 #include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "base/units.h"
 #include "tools/admin/text.h"
 
 namespace diskbound {
@@ -52,6 +54,18 @@ Status RunProjectDelete(const ProjectArguments& arguments) {
   return {};
 }
 
+Status RunProjectRecount(const ProjectArguments& arguments) {
+  RETURN_IF_ERROR(RecountProject(arguments.directory));
+  ASSIGN_OR_RETURN(const ProjectInfo project, WaitUntilCounted(arguments.directory));
+  if (arguments.prints_json) {
+    PrintJson(ConvertUsageToJson(project));
+  } else {
+    fmt::print(std::cout, "{} has {} in {} files and directories\n", QuoteText(project.path),
+               FormatSize(project.used_bytes), project.used_files);
+  }
+  return {};
+}
+
 Status RunProjectList(const ProjectSelection& selection) {
   ASSIGN_OR_RETURN(const std::vector<ProjectInfo> projects, selection.ListProjects({}));
   auto objects = nlohmann::ordered_json::array();
@@ -68,7 +82,7 @@ Status RunProjectList(const ProjectSelection& selection) {
 
 void DefineProject(CLI::App& application) {
   CLI::App& command = *application.add_subcommand(
-      "project", "Make a directory tree a unit of snapshots, or list such trees");
+      "project", "Make a directory tree a unit of quotas and snapshots, or list such trees");
   command.require_subcommand(1);
   const auto define_change = [&](const std::string& name, const std::string& description,
                                  Status (*run)(const ProjectArguments&)) {
@@ -83,6 +97,8 @@ void DefineProject(CLI::App& application) {
                 RunProjectCreate);
   define_change("delete", "End a project that has no snapshots, and keep its files",
                 RunProjectDelete);
+  define_change("recount", "Count the usage of a project again, while it is in use",
+                RunProjectRecount);
 
   const auto selection = std::make_shared<ProjectSelection>();
   CLI::App& list = *command.add_subcommand("list", "List the projects, with their schedules");
@@ -108,6 +124,33 @@ Result<std::vector<ProjectInfo>> ProjectSelection::ListProjects(
   ASSIGN_OR_RETURN(project_protocol::ProjectList list,
                    diskbound::ListProjects(*directory, request));
   return std::move(list.projects);
+}
+
+Result<ProjectInfo> WaitUntilCounted(const std::string& directory) {
+  ProgressLine progress;
+  for (;;) {
+    ASSIGN_OR_RETURN(const ProjectInfo project, GetProject(directory, {}));
+    if (project.usage_state != project_protocol::UsageState::kCounting) {
+      return GetProject(directory, {.includes_usage = true});
+    }
+    progress.Show(fmt::format("counted {} files; an interruption leaves the rest to the nodes",
+                              project.counted_file_count));
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
+nlohmann::ordered_json ConvertUsageToJson(const ProjectInfo& project) {
+  const auto convert_limit = [](uint64_t limit) {
+    return limit != 0 ? nlohmann::ordered_json(limit) : nlohmann::ordered_json();
+  };
+  nlohmann::ordered_json object;
+  SetJsonPath(object, "path", project.path);
+  object["used_bytes"] = project.used_bytes;
+  object["used_files"] = project.used_files;
+  object["max_bytes"] = convert_limit(project.max_bytes);
+  object["max_files"] = convert_limit(project.max_files);
+  object["is_counting"] = project.usage_state == project_protocol::UsageState::kCounting;
+  return object;
 }
 
 void PrintColumns(const std::vector<std::vector<std::string>>& rows) {

@@ -20,6 +20,11 @@ struct ProjectSelection {
   bool prints_json = false;
 };
 
+// Returns the project with its usage once no recount is pending, and shows the progress until then.
+Result<project_protocol::ProjectInfo> WaitUntilCounted(const std::string& directory);
+
+nlohmann::ordered_json ConvertUsageToJson(const project_protocol::ProjectInfo& project);
+
 // Prints `rows`, of which the first is the header, in aligned columns.
 void PrintColumns(const std::vector<std::vector<std::string>>& rows);
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "format/inode_records.h"
-#include "format/superblock.h"
+#include "format/node_records.h"
 
 namespace diskbound {
 
@@ -35,13 +35,29 @@ inline constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
 
 struct ProjectEntry {
   bool operator==(const ProjectEntry&) const = default;
-  void Visit(auto& archive) { archive(id, root, keep_hourly, keep_daily, path_hint); }
+  void Visit(auto& archive) {
+    archive(id, root, keep_hourly, keep_daily, max_bytes, max_files, base_usage, count_epoch,
+            requested_count_epoch, path_hint);
+  }
+
+  [[nodiscard]] bool HasLimit() const { return max_bytes != 0 || max_files != 0; }
+  // Whether nodes count the project's changes, or are about to.
+  [[nodiscard]] bool HasUsage() const { return requested_count_epoch != 0; }
+  [[nodiscard]] bool NeedsRecount() const { return requested_count_epoch > count_epoch; }
 
   ProjectId id = kVolumeProject;
   InodeId root;
   // How many scheduled snapshots of each period are kept. With 0, none is created.
   uint16_t keep_hourly = 0;
   uint16_t keep_daily = 0;
+  // The quota. 0 stands for no limit.
+  uint64_t max_bytes = 0;
+  uint64_t max_files = 0;
+  // The usage is this plus the counters of all slots. It was counted at the start of `count_epoch`,
+  // or never if that is 0.
+  Usage base_usage;
+  uint32_t count_epoch = 0;
+  uint32_t requested_count_epoch = 0;
   // Where the root was when the project was created, relative to the volume's root, or empty.
   std::string path_hint;
 };
@@ -54,10 +70,16 @@ enum class SnapshotState : uint8_t {
   kDeleting,
 };
 
-enum class SnapshotOrigin : uint8_t { kManual, kHourly, kDaily };
+enum class SnapshotOrigin : uint8_t { kManual, kHourly, kDaily, kRecount };
+
+// Of the temporary snapshot of a recount, which users neither see nor can name.
+inline constexpr std::string_view kRecountSnapshotName = "@recount";
 
 struct SnapshotEntry {
   bool operator==(const SnapshotEntry&) const = default;
+  [[nodiscard]] bool IsVisible() const {
+    return state == SnapshotState::kComplete && origin != SnapshotOrigin::kRecount;
+  }
   void Visit(auto& archive) {
     archive(index, project, epoch, id, state, origin, is_held, is_send_base, creation_time,
             retention, name);
@@ -81,12 +103,23 @@ struct SnapshotEntry {
   std::string name;
 };
 
+// Owns a block of UsageRecord.
+struct UsageBlockEntry {
+  bool operator==(const UsageBlockEntry&) const = default;
+  void Visit(auto& archive) { archive(key, block); }
+
+  // See GetUsageBlockKey.
+  uint16_t key = 0;
+  BlockPointer block;
+};
+
 struct CatalogPage {
   bool operator==(const CatalogPage&) const = default;
-  void Visit(auto& archive) { archive(projects, snapshots); }
+  void Visit(auto& archive) { archive(projects, snapshots, usage_blocks); }
 
   std::vector<ProjectEntry> projects;
   std::vector<SnapshotEntry> snapshots;
+  std::vector<UsageBlockEntry> usage_blocks;
 };
 
 // Both blocks hold the same CatalogPage. A repair replaces a damaged one by kNoBlock.

@@ -22,6 +22,10 @@ inline constexpr auto kCreateSnapshot = Operation{0x104};
 inline constexpr auto kDeleteSnapshot = Operation{0x105};
 // Takes a HoldRequest.
 inline constexpr auto kSetHold = Operation{0x106};
+// Takes a QuotaRequest.
+inline constexpr auto kSetQuota = Operation{0x107};
+// No argument and no result.
+inline constexpr auto kRecountProject = Operation{0x108};
 
 // How many scheduled snapshots of each period are kept. With 0, none is created or expired.
 struct Schedule {
@@ -67,15 +71,35 @@ struct SnapshotInfo {
   uint64_t retained_block_count = 0;
 };
 
+// A limit of 0 stands for none.
+struct QuotaRequest {
+  void Visit(auto& archive) { archive(sets_max_bytes, sets_max_files, max_bytes, max_files); }
+
+  bool sets_max_bytes = false;
+  bool sets_max_files = false;
+  uint64_t max_bytes = 0;
+  uint64_t max_files = 0;
+};
+
+enum class UsageState : uint8_t {
+  // Only the volume's own project, until it gets a quota or a recount.
+  kNotKept,
+  // The usage is inexact, or 0 before the first count.
+  kCounting,
+  kCounted,
+};
+
 struct ListRequest {
-  void Visit(auto& archive) { archive(includes_snapshots); }
+  void Visit(auto& archive) { archive(includes_snapshots, includes_usage); }
 
   bool includes_snapshots = false;
+  bool includes_usage = false;
 };
 
 struct ProjectInfo {
   void Visit(auto& archive) {
-    archive(LongSequence<std::string>{path}, schedule, snapshot_count,
+    archive(LongSequence<std::string>{path}, schedule, snapshot_count, usage_state, max_bytes,
+            max_files, used_bytes, used_files, counted_file_count,
             LongSequence<decltype(snapshots)>{snapshots});
   }
 
@@ -83,6 +107,13 @@ struct ProjectInfo {
   std::string path;
   Schedule schedule;
   uint16_t snapshot_count = 0;
+  UsageState usage_state = UsageState::kNotKept;
+  uint64_t max_bytes = 0;
+  uint64_t max_files = 0;
+  uint64_t used_bytes = 0;
+  uint64_t used_files = 0;
+  // The progress of a recount, if this node runs it.
+  uint64_t counted_file_count = 0;
   // Oldest first.
   std::vector<SnapshotInfo> snapshots;
 };

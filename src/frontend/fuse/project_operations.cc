@@ -45,6 +45,8 @@ void AddProjectHandlers(AdminHandlers& handlers) {
              CallProjects<&Projects::CreateSnapshot, protocol::SnapshotRequest>);
   add_change(protocol::kDeleteSnapshot,
              CallProjects<&Projects::DeleteSnapshot, protocol::SnapshotRequest>);
+  add_change(protocol::kSetQuota, CallProjects<&Projects::SetQuota, protocol::QuotaRequest>);
+  add_change(protocol::kRecountProject, CallProjects<&Projects::RecountProject>);
   add_change(protocol::kSetHold, CallProjects<&Projects::SetHold, protocol::HoldRequest>);
 }
 

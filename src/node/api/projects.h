@@ -22,6 +22,12 @@ class Projects {
                                                            InodeId directory,
                                                            project_protocol::ListRequest request);
 
+  // For root only, like the next call. The limits apply once the project has been counted.
+  Task<Status> SetQuota(const Credentials& caller, InodeId root,
+                        project_protocol::QuotaRequest request);
+  // This call, CreateProject and SetQuota leave the count of a large tree to the background.
+  Task<Status> RecountProject(const Credentials& caller, InodeId root);
+
   // The snapshot shows the commits up to an instant during the call, and so lacks the writes that
   // a power failure would lose. It stops at the roots of other projects.
   Task<Result<project_protocol::SnapshotInfo>> CreateSnapshot(

@@ -13,10 +13,26 @@ Catalog::Catalog(CatalogRoot root, std::vector<CatalogPage> pages)
   for (const CatalogPage& page : pages_) {
     projects_.insert(projects_.end(), page.projects.begin(), page.projects.end());
     snapshots_.insert(snapshots_.end(), page.snapshots.begin(), page.snapshots.end());
+    usage_blocks_.insert(usage_blocks_.end(), page.usage_blocks.begin(), page.usage_blocks.end());
+  }
+  for (const SnapshotEntry& snapshot : snapshots_) {
+    if (snapshot.origin == SnapshotOrigin::kRecount && snapshot.state != SnapshotState::kDeleting) {
+      recount_epochs_[snapshot.project] = snapshot.epoch;
+    }
   }
   std::ranges::sort(projects_, {}, &ProjectEntry::id);
   std::ranges::sort(snapshots_, {},
                     [](const SnapshotEntry& entry) { return std::pair(entry.epoch, entry.index); });
+}
+
+uint32_t Catalog::GetMarkEpoch(ProjectId project, uint32_t epoch) const {
+  const ProjectEntry* const entry = FindProject(project);
+  if (entry == nullptr) {
+    return 0;
+  }
+  const auto recount = recount_epochs_.find(project);
+  return recount != recount_epochs_.end() && recount->second < epoch ? recount->second + 1
+                                                                     : entry->count_epoch;
 }
 
 const ProjectEntry* Catalog::FindProject(ProjectId id) const {

@@ -1,6 +1,7 @@
 // The projects and snapshots of a volume at one instant.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "format/catalog_records.h"
@@ -33,6 +34,12 @@ class Catalog {
   // In all states, by epoch and then by index.
   [[nodiscard]] const std::vector<SnapshotEntry>& GetSnapshots() const { return snapshots_; }
 
+  [[nodiscard]] const std::vector<UsageBlockEntry>& GetUsageBlocks() const { return usage_blocks_; }
+
+  // Returns the UsageCounter::mark_epoch that a change of `project` in `epoch` requires, or 0 if
+  // the change need not be counted.
+  [[nodiscard]] uint32_t GetMarkEpoch(ProjectId project, uint32_t epoch) const;
+
   // Each returns null if there is no such entry.
   [[nodiscard]] const ProjectEntry* FindProject(ProjectId id) const;
   [[nodiscard]] const ProjectEntry* FindProject(InodeId root) const;
@@ -61,6 +68,9 @@ class Catalog {
   std::vector<CatalogPage> pages_;
   std::vector<ProjectEntry> projects_;
   std::vector<SnapshotEntry> snapshots_;
+  std::vector<UsageBlockEntry> usage_blocks_;
+  // By project: the epoch of the snapshot that a recount walks.
+  std::map<ProjectId, uint32_t> recount_epochs_;
 };
 
 using CatalogPointer = std::shared_ptr<const Catalog>;

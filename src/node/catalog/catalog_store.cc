@@ -101,8 +101,11 @@ Task<Status> CatalogEditor::ReplaceEntry(std::vector<Entry> CatalogPage::* list,
   pages.resize(std::min(pages.size() + 1, CatalogRoot::kMaxPageCount));
   for (size_t index = 0; index < pages.size(); ++index) {
     (pages[index].*list).push_back(*entry);
-    if (EncodeBlock(pages[index])) {
-      co_return co_await WritePage(index, std::move(pages[index]), ReserveAccess::kNone);
+    if ((pages[index].*list).size() <= UINT8_MAX && EncodeBlock(pages[index])) {
+      co_return co_await WritePage(index, std::move(pages[index]),
+                                   std::same_as<Entry, UsageBlockEntry>
+                                       ? ReserveAccess::kVolumeReserve
+                                       : ReserveAccess::kNone);
     }
   }
   co_return MakeError(ENOSPC, "the catalog is full, with {} projects and {} snapshots",
@@ -145,6 +148,17 @@ Task<Status> CatalogEditor::PutSnapshot(SnapshotEntry entry) {
   const SnapshotIndex index = entry.index;
   return ReplaceEntry<SnapshotEntry>(&CatalogPage::snapshots, &SnapshotEntry::index, index,
                                      std::move(entry));
+}
+
+Task<Status> CatalogEditor::PutUsageBlock(UsageBlockEntry entry) {
+  return ReplaceEntry<UsageBlockEntry>(&CatalogPage::usage_blocks, &UsageBlockEntry::key, entry.key,
+                                       entry);
+}
+
+Task<Status> CatalogEditor::EraseUsageBlock(UsageBlockEntry entry) {
+  CO_RETURN_IF_ERROR(AddBlocks(superblock_, entry.block.block, 1, freed_blocks_));
+  co_return co_await ReplaceEntry<UsageBlockEntry>(&CatalogPage::usage_blocks,
+                                                   &UsageBlockEntry::key, entry.key, std::nullopt);
 }
 
 Task<Status> CatalogEditor::EraseProject(ProjectId id) {

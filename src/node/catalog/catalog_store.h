@@ -44,7 +44,10 @@ class CatalogEditor {
   // Each adds `entry`, or replaces the entry that has its id or index and the same size.
   Task<Status> PutProject(ProjectEntry entry);
   Task<Status> PutSnapshot(SnapshotEntry entry);
-  // The entry must exist. The second also frees the retention block.
+  // This one may take the reserves.
+  Task<Status> PutUsageBlock(UsageBlockEntry entry);
+  // The entry must exist. Each also frees the entry's block.
+  Task<Status> EraseUsageBlock(UsageBlockEntry entry);
   Task<Status> EraseProject(ProjectId id);
   Task<Status> EraseSnapshot(SnapshotIndex index);
 

@@ -8,16 +8,16 @@ ProjectResolver::Ancestor ProjectResolver::MakeAncestor(InodeId id, const Inode&
     ancestor.parent = {};
   } else if (id == root_ || IsProjectRoot(inode)) {
     ancestor.own.project = inode.project;
-  } else if (S_ISDIR(inode.mode) ? inode.mode == S_IFDIR
-                                 : inode.link_count > 1 || !inode.identifies_entry) {
-    // A repair leaves a directory with this mode, and moves its files without changing them.
+  } else if (S_ISDIR(inode.mode)) {
+    ancestor.may_be_replaced = inode.mode == S_IFDIR;
+  } else if (inode.link_count > 1 || !inode.identifies_entry) {
     ancestor.own.project = kAllProjects;
   }
   return ancestor;
 }
 
 Task<Result<ProjectMembership>> ProjectResolver::ResolveDirectory(InodeId id) {
-  return ResolveChain({.parent = id}, /*allows_removed_start=*/true);
+  return ResolveChain({.parent = id}, Subject::kDirectoryRecords);
 }
 
 Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const Inode& inode) {
@@ -27,6 +27,12 @@ Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const 
     start.own.project = kAllProjects;
   }
   return ResolveChain(start);
+}
+
+Task<Result<std::optional<ProjectId>>> ProjectResolver::FindEnclosingProject(InodeId id) {
+  CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
+                      co_await ResolveChain({.parent = id}, Subject::kUsage));
+  co_return membership.project == kAllProjects ? std::nullopt : membership.project;
 }
 
 Task<Status> ProjectResolver::PreserveMembership(InodeId id, Inode& inode) {
@@ -41,11 +47,10 @@ Task<Status> ProjectResolver::PreserveMembership(InodeId id, Inode& inode) {
   co_return Status();
 }
 
-Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start,
-                                                              bool allows_removed_start) {
+Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start, Subject subject) {
   for (const bool allows_cached : {true, false}) {
     CO_ASSIGN_OR_RETURN(const auto membership,
-                        co_await TryResolveChain(start, allows_removed_start, allows_cached));
+                        co_await TryResolveChain(start, subject, allows_cached));
     if (membership) {
       co_return *membership;
     }
@@ -54,7 +59,7 @@ Task<Result<ProjectMembership>> ProjectResolver::ResolveChain(Ancestor start,
 }
 
 Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
-    Ancestor start, bool allows_removed_start, bool allows_cached) {
+    Ancestor start, Subject subject, bool allows_cached) {
   ProjectMembership membership = start.own;
   // Brent's algorithm detects a cycle without allocating.
   InodeId checkpoint;
@@ -74,10 +79,12 @@ Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
       ancestor = &ancestors_.Insert(id, MakeAncestor(id, *inode));
     }
     // A removed directory has no entries, so the version that led here is out of date.
-    if (ancestor->parent == InodeId() && (depth > 1 || !allows_removed_start)) {
+    if (ancestor->parent == InodeId() && (depth > 1 || subject != Subject::kDirectoryRecords)) {
       co_return std::nullopt;
     }
-    membership.project = ancestor->own.project;
+    membership.project = ancestor->may_be_replaced && subject != Subject::kUsage
+                             ? kAllProjects
+                             : ancestor->own.project;
     catalog_->AddFormerProject(membership, ancestor->own.former_project,
                                ancestor->own.former_epoch);
     id = ancestor->parent;

@@ -26,6 +26,9 @@ class ProjectResolver {
   // For the record and the blocks of the inode `id`, whose value before a change is `inode`.
   Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode);
 
+  // Returns the project that contains the entries of the directory `id`, if that is known.
+  Task<Result<std::optional<ProjectId>>> FindEnclosingProject(InodeId id);
+
   // Stores the membership of `inode`, which a transaction has read, in its former_project and
   // former_epoch. Must precede each change of its `parent`, `link_count` or `project`. Sends no
   // command if no snapshot is as old as the inode.
@@ -38,13 +41,16 @@ class ProjectResolver {
   struct Ancestor {
     InodeId parent;
     ProjectMembership own;
+    // A repair leaves a directory with no permissions, and moves its files without changing them.
+    bool may_be_replaced = false;
   };
+  // What a chain starts with.
+  enum class Subject : uint8_t { kInode, kDirectoryRecords, kUsage };
 
   [[nodiscard]] Ancestor MakeAncestor(InodeId id, const Inode& inode) const;
-  Task<Result<ProjectMembership>> ResolveChain(Ancestor start, bool allows_removed_start = false);
+  Task<Result<ProjectMembership>> ResolveChain(Ancestor start, Subject subject = Subject::kInode);
   // Returns nothing if the versions that it has used form no path to the root of a project.
-  Task<Result<std::optional<ProjectMembership>>> TryResolveChain(Ancestor start,
-                                                                 bool allows_removed_start,
+  Task<Result<std::optional<ProjectMembership>>> TryResolveChain(Ancestor start, Subject subject,
                                                                  bool allows_cached);
 
   RecordReader& reader_;

@@ -30,6 +30,7 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   [[nodiscard]] LockedInode& GetLockedInode() { return inode_; }
   [[nodiscard]] const LockedInode& GetLockedInode() const { return inode_; }
   // Whether writes have been accepted that Commit has not committed.
+  [[nodiscard]] uint64_t GetAddedBlockCount() const { return added_block_count_; }
   [[nodiscard]] bool HasWrites() const { return write_count_ > 0; }
   // When the lock was taken or the buffer last became empty.
   [[nodiscard]] Instant GetCleanTime() const { return clean_time_; }

@@ -1,6 +1,7 @@
 #include "node/operations/entry_identity.h"
 
 #include "format/name_hash.h"
+#include "node/quota/quotas.h"
 
 namespace diskbound {
 namespace {
@@ -35,10 +36,13 @@ void SetOnlyEntry(const Session& session, const EntryName& entry, Inode& inode) 
   ToggleEntry(session, entry, inode);
 }
 
-void RecordAddedEntry(const Session& session, const EntryName& entry, Inode& inode) {
+Task<Status> RecordAddedEntry(Session& session, const EntryName& entry, Inode& inode) {
+  CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
+  inode.project = project.value_or(kVolumeProject);
   if (inode.identifies_entry) {
     ToggleEntry(session, entry, inode);
   }
+  co_return Status();
 }
 
 Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& entry,
@@ -58,6 +62,11 @@ Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& sou
     CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
     // The change of the source's leaf recalls the keys that rely on the mark.
     inode.has_contents_mark = false;
+    if (inode.link_count == 1 && HasStoredProject(inode)) {
+      CO_ASSIGN_OR_RETURN(const auto project,
+                          co_await FindChargedProject(session, target.directory));
+      inode.project = project.value_or(inode.project);
+    }
   }
   if (inode.identifies_entry) {
     ToggleEntry(session, source, inode);

@@ -10,7 +10,7 @@ namespace diskbound {
 void SetOnlyEntry(const Session& session, const EntryName& entry, Inode& inode);
 
 // Each updates `inode`, the value of `id` in a transaction, before its `link_count` changes.
-void RecordAddedEntry(const Session& session, const EntryName& entry, Inode& inode);
+Task<Status> RecordAddedEntry(Session& session, const EntryName& entry, Inode& inode);
 Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& entry, Inode& inode);
 Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& source,
                               const EntryName& target, Inode& inode);

@@ -8,6 +8,7 @@
 
 #include "node/inode/permissions.h"
 #include "node/operations/path_keys.h"
+#include "node/projects/snapshot_changes.h"
 
 namespace diskbound {
 
@@ -29,6 +30,41 @@ project_protocol::SnapshotInfo MakeSnapshotInfo(const SnapshotEntry& entry) {
           .origin = entry.origin,
           .is_held = entry.is_held,
           .is_send_base = entry.is_send_base};
+}
+
+Status CheckProjectAdministrator(const Credentials& caller, std::string_view action) {
+  return IsRoot(caller) ? Status() : MakeError(EPERM, "only root may {}", action);
+}
+
+Task<Status> EditProjectEntry(Node& node, Session& session, InodeId root,
+                              absl::FunctionRef<void(ProjectEntry&)> edit, Visibility visibility) {
+  co_return co_await ChangeCatalog(
+      session, node.catalog,
+      [&](Transaction& /*transaction*/, const Catalog& catalog,
+          CatalogEditor& editor) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(ProjectEntry entry, GetProjectEntry(node, catalog, root));
+        edit(entry);
+        const ProjectEntry* const stored = catalog.FindProject(root);
+        co_return stored != nullptr && *stored == entry ? Status()
+                                                        : co_await editor.PutProject(entry);
+      },
+      visibility);
+}
+
+Task<Result<std::pair<ProjectEntry, std::string>>> FindEnclosingProject(Node& node,
+                                                                        Session& session,
+                                                                        const Credentials& caller,
+                                                                        const Catalog& catalog,
+                                                                        InodeId directory) {
+  for (std::string path; path.size() < PATH_MAX; path += path.empty() ? ".." : "/..") {
+    const Result<Inode> inode = co_await session.GetRunner().ReadInode(directory);
+    CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, X_OK));
+    if (Result<ProjectEntry> entry = GetProjectEntry(node, catalog, directory)) {
+      co_return std::pair(std::move(*entry), std::move(path));
+    }
+    directory = inode->parent;
+  }
+  co_return MakeError(ENAMETOOLONG);
 }
 
 Task<Status> CheckProjectOwner(Session& session, const Credentials& caller, InodeId root) {

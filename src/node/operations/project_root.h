@@ -13,6 +13,18 @@ Result<ProjectEntry> GetProjectEntry(const Node& node, const Catalog& catalog, I
 
 project_protocol::SnapshotInfo MakeSnapshotInfo(const SnapshotEntry& entry);
 
+// Applies `edit` to the entry of the project, which it first adds for the volume's own.
+Task<Status> EditProjectEntry(Node& node, Session& session, InodeId root,
+                              absl::FunctionRef<void(ProjectEntry&)> edit, Visibility visibility);
+
+// Returns the project that contains `directory`, and the path to its root.
+Task<Result<std::pair<ProjectEntry, std::string>>> FindEnclosingProject(Node& node,
+                                                                        Session& session,
+                                                                        const Credentials& caller,
+                                                                        const Catalog& catalog,
+                                                                        InodeId directory);
+
+Status CheckProjectAdministrator(const Credentials& caller, std::string_view action);
 // Fails with EPERM unless `caller` is root or owns the directory `root`.
 Task<Status> CheckProjectOwner(Session& session, const Credentials& caller, InodeId root);
 

@@ -1,6 +1,7 @@
 // CreateProject, DeleteProject and ListProjects.
 #include "node/api/projects.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/concurrency.h"
@@ -8,6 +9,7 @@
 #include "node/operations/call.h"
 #include "node/operations/project_root.h"
 #include "node/projects/snapshot_changes.h"
+#include "node/quota/usage_reader.h"
 #include "node/versions/retention_list.h"
 
 namespace diskbound {
@@ -16,12 +18,9 @@ namespace {
 using project_protocol::ListRequest;
 using project_protocol::ProjectInfo;
 using project_protocol::ProjectList;
+using project_protocol::UsageState;
 
 constexpr size_t kMaxListReadCount = 64;
-
-Status CheckProjectAdministrator(const Credentials& caller) {
-  return IsRoot(caller) ? Status() : MakeError(EPERM, "only root may create or delete a project");
-}
 
 Result<ProjectId> ChooseProjectId(const Catalog& catalog) {
   for (ProjectId id = kVolumeProject + 1; id < kMaxProjectCount; ++id) {
@@ -46,9 +45,36 @@ Task<Status> SetRootProject(Session& session, Transaction& transaction, InodeId 
   co_return Status();
 }
 
+Task<Status> RequestEnclosingRecount(Node& node, Session& session, InodeId directory,
+                                     uint32_t epoch) {
+  // The cut makes every node forget what it knows of `directory`.
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(epoch));
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(directory));
+  CO_ASSIGN_OR_RETURN(const RecordVersionPointer bucket,
+                      co_await node.reader.Read(directory.GetAddress(kRootBucketIndex)));
+  if (inode.parent == directory || bucket->body == EncodeBody(LeafBucket())) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
+  const Credentials root;
+  CO_ASSIGN_OR_RETURN(const auto enclosing,
+                      co_await FindEnclosingProject(node, session, root, *catalog, inode.parent));
+  co_return co_await node.recounter.RequestRecount(session, enclosing.first.root,
+                                                   /*only_if_counted=*/true);
+}
+
+// The files of `directory` have left or joined that project in `epoch`.
+Task<> RecountEnclosingProject(Node& node, Session& session, InodeId directory, uint32_t epoch) {
+  if (const Status status = co_await RequestEnclosingRecount(node, session, directory, epoch);
+      !status) {
+    spdlog::warn("the project around directory {} may need `project recount`: {}", directory.block,
+                 status.error().ToString());
+  }
+}
+
 Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
                         InodeId directory) {
-  CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller));
+  CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller, "create a project"));
   const InodeId volume_root = node.volume.GetSuperblock().GetRootInode();
   CO_ASSIGN_OR_RETURN(const std::optional<std::string> path,
                       co_await FindRelativePath(node, session, caller, volume_root, directory, ""));
@@ -56,7 +82,7 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
   if (path && path->size() <= kMaxNameSize) {
     entry.path_hint = *path;
   }
-  co_return co_await ChangeCatalog(
+  CO_RETURN_IF_ERROR(co_await ChangeCatalog(
       session, node.catalog,
       [&](Transaction& transaction, const Catalog& catalog, CatalogEditor& editor) -> Task<Status> {
         if (catalog.FindProject(directory) != nullptr) {
@@ -66,19 +92,24 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
           CO_ASSIGN_OR_RETURN(entry.id, ChooseProjectId(catalog));
           CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, directory, entry.id));
         }
+        entry.requested_count_epoch = transaction.GetEpoch() + 1;
         co_return co_await editor.PutProject(entry);
-      });
+      }));
+  co_await node.recounter.StartRecount(session, directory);
+  co_await RecountEnclosingProject(node, session, directory, entry.requested_count_epoch - 1);
+  co_return Status();
 }
 
 size_t CountSnapshots(const Catalog& catalog, ProjectId project) {
   return std::ranges::count_if(catalog.GetSnapshots(), [&](const SnapshotEntry& entry) {
-    return entry.project == project && entry.state == SnapshotState::kComplete;
+    return entry.project == project && entry.IsVisible();
   });
 }
 
 Task<Status> RemoveProject(Node& node, Session& session, const Credentials& caller, InodeId root) {
-  CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller));
+  CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller, "delete a project"));
   bool is_removed = false;
+  uint32_t epoch = 0;
   const auto remove = [&](Transaction& transaction, const Catalog& catalog,
                           CatalogEditor& editor) -> Task<Status> {
     is_removed = false;
@@ -90,7 +121,7 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
       co_return MakeError(ENOTEMPTY, "the project has {} snapshots; delete them first", count);
     }
     for (const SnapshotEntry& snapshot : catalog.GetSnapshots()) {
-      if (snapshot.project == entry->id && snapshot.state == SnapshotState::kIncomplete) {
+      if (snapshot.project == entry->id && snapshot.state != SnapshotState::kDeleting) {
         co_return co_await MarkSnapshotAsDeleting(transaction, editor, snapshot);
       }
     }
@@ -98,11 +129,13 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
       CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, root, kVolumeProject));
     }
     is_removed = true;
+    epoch = transaction.GetEpoch();
     co_return co_await editor.EraseProject(entry->id);
   };
   while (!is_removed) {
     CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, node.catalog, remove));
   }
+  co_await RecountEnclosingProject(node, session, root, epoch);
   co_return Status();
 }
 
@@ -111,10 +144,21 @@ Task<Result<ProjectInfo>> DescribeProject(Node& node, const Catalog& catalog, Pr
   ProjectInfo info = {.path = std::move(path),
                       .schedule = {project.keep_hourly, project.keep_daily},
                       .snapshot_count = static_cast<uint16_t>(CountSnapshots(catalog, project.id))};
+  if (project.HasUsage()) {
+    info.usage_state = project.NeedsRecount() ? UsageState::kCounting : UsageState::kCounted;
+    info.max_bytes = project.max_bytes;
+    info.max_files = project.max_files;
+    info.counted_file_count = node.recounter.GetProgress(project.root);
+  }
+  if (request.includes_usage && project.count_epoch != 0) {
+    CO_ASSIGN_OR_RETURN(const Usage usage,
+                        co_await ReadProjectUsage(node.reader, catalog, project));
+    info.used_bytes = usage.block_count * kBlockSize;
+    info.used_files = usage.inode_count;
+  }
   std::vector<SnapshotEntry> entries;
   for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
-    if (request.includes_snapshots && entry.project == project.id &&
-        entry.state == SnapshotState::kComplete) {
+    if (request.includes_snapshots && entry.project == project.id && entry.IsVisible()) {
       entries.push_back(entry);
       info.snapshots.push_back(MakeSnapshotInfo(entry));
     }
@@ -129,23 +173,6 @@ Task<Result<ProjectInfo>> DescribeProject(Node& node, const Catalog& catalog, Pr
             : tl::unexpected(count.error());
       }));
   co_return info;
-}
-
-// Returns the project that contains `directory`, and the path to its root.
-Task<Result<std::pair<ProjectEntry, std::string>>> FindEnclosingProject(Node& node,
-                                                                        Session& session,
-                                                                        const Credentials& caller,
-                                                                        const Catalog& catalog,
-                                                                        InodeId directory) {
-  for (std::string path; path.size() < PATH_MAX; path += path.empty() ? ".." : "/..") {
-    const Result<Inode> inode = co_await session.GetRunner().ReadInode(directory);
-    CO_RETURN_IF_ERROR(CheckDirectory(caller, inode, X_OK));
-    if (Result<ProjectEntry> entry = GetProjectEntry(node, catalog, directory)) {
-      co_return std::pair(std::move(*entry), std::move(path));
-    }
-    directory = inode->parent;
-  }
-  co_return MakeError(ENAMETOOLONG);
 }
 
 Task<Result<ProjectList>> ReadProjectList(Node& node, Session& session, const Credentials& caller,

@@ -36,22 +36,6 @@ Task<Status> CheckSnapshotDirectoryIsFree(Node& node, Session& session, InodeId 
   co_return found.error().code == ENOENT ? Status() : tl::unexpected(found.error());
 }
 
-// Applies `edit` to the entry of the project, which it first adds for the volume's own.
-Task<Status> EditProjectEntry(Node& node, Session& session, InodeId root,
-                              absl::FunctionRef<void(ProjectEntry&)> edit, Visibility visibility) {
-  co_return co_await ChangeCatalog(
-      session, node.catalog,
-      [&](Transaction& /*transaction*/, const Catalog& catalog,
-          CatalogEditor& editor) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(ProjectEntry entry, GetProjectEntry(node, catalog, root));
-        edit(entry);
-        const ProjectEntry* const stored = catalog.FindProject(root);
-        co_return stored != nullptr && *stored == entry ? Status()
-                                                        : co_await editor.PutProject(entry);
-      },
-      visibility);
-}
-
 Task<Result<SnapshotInfo>> AddSnapshot(Node& node, Session& session, const Credentials& caller,
                                        InodeId root, const SnapshotRequest& request) {
   CO_RETURN_IF_ERROR(CheckSnapshotName(request.name));
@@ -75,7 +59,7 @@ Result<SnapshotEntry> GetCompleteSnapshot(const Node& node, const Catalog& catal
                                           const std::string& name) {
   ASSIGN_OR_RETURN(const ProjectEntry project, GetProjectEntry(node, catalog, root));
   const SnapshotEntry* const entry = catalog.FindSnapshot(project.id, name);
-  if (entry == nullptr || entry->state != SnapshotState::kComplete) {
+  if (entry == nullptr || !entry->IsVisible()) {
     return MakeError(ENOENT, "the project has no snapshot {:?}", name);
   }
   return *entry;

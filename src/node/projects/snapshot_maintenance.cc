@@ -31,7 +31,7 @@ class SnapshotMaintainer {
   SnapshotMaintainer(Session& session, CatalogReader& reader)
       : session_(session), reader_(reader), runtime_(session.GetVolume().GetRuntime()) {}
 
-  Task<> Run() {
+  Task<> Run(MaintenanceStep further_step) {
     constexpr uint64_t kHeartbeatsPerIdleRead = 10;
     Coverage& coverage = session_.GetCoverage();
     for (uint64_t count = 1; co_await session_.GetMembership().WaitForHeartbeat(); ++count) {
@@ -45,6 +45,7 @@ class SnapshotMaintainer {
         co_await FinishDeletions(*catalog);
         co_await ExpireSnapshots(*catalog);
         co_await CreateDueSnapshots(*catalog);
+        co_await further_step(session_, *catalog);
       }
     }
   }
@@ -79,8 +80,7 @@ class SnapshotMaintainer {
     const std::vector<SnapshotEntry>& snapshots = catalog.GetSnapshots();
     for (auto entry = snapshots.rbegin(); entry != snapshots.rend(); ++entry) {
       const ProjectEntry* const project = catalog.FindProject(entry->project);
-      if (project == nullptr || entry->origin == SnapshotOrigin::kManual ||
-          entry->state != SnapshotState::kComplete) {
+      if (project == nullptr || entry->origin == SnapshotOrigin::kManual || !entry->IsVisible()) {
         continue;
       }
       const size_t keep_count = GetKeepCount(*project, entry->origin);
@@ -143,9 +143,9 @@ std::string GetScheduledName(SnapshotOrigin origin, int64_t wall_time) {
       absl::FromUnixNanos(wall_time), absl::UTCTimeZone());
 }
 
-Task<> MaintainSnapshots(Session& session, CatalogReader& reader) {
+Task<> MaintainSnapshots(Session& session, CatalogReader& reader, MaintenanceStep further_step) {
   SnapshotMaintainer maintainer(session, reader);
-  co_await maintainer.Run();
+  co_await maintainer.Run(std::move(further_step));
 }
 
 }  // namespace diskbound

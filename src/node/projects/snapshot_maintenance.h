@@ -11,6 +11,8 @@ std::string GetScheduledName(SnapshotOrigin origin, int64_t wall_time);
 
 // Runs until the session ends. Only the node with the lowest live slot acts, but every step is safe
 // with any number of them.
-Task<> MaintainSnapshots(Session& session, CatalogReader& reader);
+// It also passes each catalog that it reads to `further_step`.
+using MaintenanceStep = std::function<Task<>(Session&, const Catalog&)>;
+Task<> MaintainSnapshots(Session& session, CatalogReader& reader, MaintenanceStep further_step);
 
 }  // namespace diskbound

@@ -172,7 +172,7 @@ Inode SnapshotTree::MakeSnapshotDirectoryInode(InodeId id) const {
   Inode inode = {.mode = S_IFDIR | 0555, .link_count = 1, .parent = root};
   const ProjectEntry* const project = catalog->FindProject(root);
   for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
-    if (project != nullptr && snapshot.project == project->id) {
+    if (project != nullptr && snapshot.project == project->id && snapshot.IsVisible()) {
       inode.access_time = inode.modification_time = inode.change_time = snapshot.creation_time;
     }
   }
@@ -187,7 +187,7 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ListSnapshots(InodeId id
   }
   std::vector<DirectoryEntry> entries;
   for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
-    if (snapshot.project == project->id && snapshot.state == SnapshotState::kComplete) {
+    if (snapshot.project == project->id && snapshot.IsVisible()) {
       entries.push_back({snapshot.name, ToggleSnapshot(project->root, snapshot), DT_DIR});
     }
   }

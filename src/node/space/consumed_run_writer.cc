@@ -32,7 +32,8 @@ Task<Status> ConsumedRunWriter::PrepareCommit(Transaction& transaction) {
     co_return co_await ConsumeInRecords(transaction, /*may_use_allocation_log=*/true);
   }
   ReserveAllocationLogRuns(transaction, count);
-  if (used_count >= kCheckpointRunCount && !std::exchange(is_checkpointing_, true)) {
+  if (used_count + Journal::kMaxConsumedRunCount - max_run_count_ >= kCheckpointRunCount &&
+      !std::exchange(is_checkpointing_, true)) {
     runner_.GetChannel().GetTasks().Spawn(CheckpointInBackground());
   }
   co_return Status();
@@ -62,7 +63,7 @@ Task<Status> ConsumedRunWriter::ConsumeInRecords(Transaction& transaction,
 
 bool ConsumedRunWriter::HasAllocationLogRoom(size_t count) const {
   return runner_.GetJournal().GetJournal().consumed_runs.size() + reserved_run_count_ + count <=
-         Journal::kMaxConsumedRunCount;
+         max_run_count_;
 }
 
 void ConsumedRunWriter::ReserveAllocationLogRuns(Transaction& transaction, size_t count) {
@@ -72,11 +73,25 @@ void ConsumedRunWriter::ReserveAllocationLogRuns(Transaction& transaction, size_
       [this, count](Transaction::AttemptResult /*result*/) { reserved_run_count_ -= count; });
 }
 
-Task<> ConsumedRunWriter::CheckpointInBackground() {
-  // A transaction that finds the allocation log full checkpoints it too, and reports the error.
-  const Status status = co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
+Task<Status> ConsumedRunWriter::Checkpoint() {
+  co_return co_await runner_.Run([&](Transaction& transaction) -> Task<Status> {
     co_return co_await records_.WriteEdits(transaction, co_await records_.BeginEdits(transaction));
   });
+}
+
+Task<Status> ConsumedRunWriter::LimitRunCount(size_t max_count) {
+  max_run_count_ = std::min(max_run_count_, max_count);
+  // The runs of damaged pool records stay in the log.
+  for (Backoff backoff(runner_.GetVolume()); !HasAllocationLogRoom(0);) {
+    CO_RETURN_IF_ERROR(co_await Checkpoint());
+    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+  }
+  co_return Status();
+}
+
+Task<> ConsumedRunWriter::CheckpointInBackground() {
+  // A transaction that finds the allocation log full checkpoints it too, and reports the error.
+  const Status status = co_await Checkpoint();
   if (IsDamage(status)) {
     co_await records_.ExcludeDamagedRecords();
   }

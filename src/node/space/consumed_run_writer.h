@@ -23,7 +23,11 @@ class ConsumedRunWriter {
   Task<Status> ConsumeInRecords(Transaction& transaction, bool may_use_allocation_log,
                                 PoolEdit edit_pool = nullptr);
 
+  // Returns once the allocation log has at most `max_count` runs for good.
+  Task<Status> LimitRunCount(size_t max_count);
+
  private:
+  Task<Status> Checkpoint();
   [[nodiscard]] bool HasAllocationLogRoom(size_t count) const;
   void ReserveAllocationLogRuns(Transaction& transaction, size_t count);
   // Moves the allocation log's consumed runs into the pool records.
@@ -33,6 +37,7 @@ class ConsumedRunWriter {
   PoolRecords& records_;
   // Room in the allocation log for the runs of transactions that are committing.
   size_t reserved_run_count_ = 0;
+  size_t max_run_count_ = Journal::kMaxConsumedRunCount;
   bool is_checkpointing_ = false;
 };
 

@@ -1,10 +1,30 @@
 #include "node/transaction/allocation_log.h"
 
 namespace diskbound {
+namespace {
+
+void AddUsageDelta(const UsageDelta& added, Journal& journal) {
+  const auto is_unused = [](const UsageDelta& delta) {
+    return delta.inode_count == 0 && delta.block_count == 0;
+  };
+  auto& deltas = journal.usage_deltas;
+  auto* const delta = std::ranges::find_if(deltas, [&](const UsageDelta& candidate) {
+    return candidate.project == added.project || is_unused(candidate);
+  });
+  CHECK(delta != deltas.end());
+  *delta = {added.project, static_cast<int16_t>(delta->inode_count + added.inode_count),
+            delta->block_count + added.block_count};
+  std::ranges::fill(std::ranges::remove_if(deltas, is_unused), UsageDelta());
+}
+
+}  // namespace
 
 void ApplyAllocationLogChange(const Superblock& superblock, const AllocationLogChange& change,
                               Journal& journal) {
   journal.usage += change.usage;
+  for (const UsageDelta& delta : change.usage_deltas) {
+    AddUsageDelta(delta, journal);
+  }
   std::vector<BlockRun>& runs = journal.consumed_runs;
   // A run only ever grows at its end, so a checkpointed run is a prefix of an entry.
   for (const BlockRun& checkpointed : change.checkpointed_runs) {

@@ -11,6 +11,10 @@ namespace diskbound {
 // allocation log has room.
 struct AllocationLogChange {
   Usage usage;
+  // Added to Journal::usage_deltas, which must have room.
+  std::vector<UsageDelta> usage_deltas;
+  // By project: the usage below the directories that the transaction moves, until the commit hooks.
+  std::map<uint16_t, Usage> moved_usage;
   std::vector<BlockRun> consumed_runs;
   std::vector<InodeBlock> orphans;
   // How many of `orphans` are copies of records.

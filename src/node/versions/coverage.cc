@@ -79,6 +79,11 @@ Task<Result<ProjectMembership>> Coverage::ResolveInode(InodeId id, const Inode& 
   co_return co_await resolver->ResolveInode(id, inode);
 }
 
+Task<Result<std::optional<ProjectId>>> Coverage::FindEnclosingProject(InodeId id) {
+  const std::shared_ptr<ProjectResolver> resolver = resolver_;
+  co_return resolver ? co_await resolver->FindEnclosingProject(id) : std::nullopt;
+}
+
 Task<Status> Coverage::PreserveMembership(InodeId id, Inode& inode) {
   if (const std::shared_ptr<ProjectResolver> resolver = resolver_) {
     co_return co_await resolver->PreserveMembership(id, inode);

@@ -42,6 +42,7 @@ class Coverage {
   // As in ProjectResolver.
   Task<Result<ProjectMembership>> ResolveDirectory(InodeId id);
   Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode);
+  Task<Result<std::optional<ProjectId>>> FindEnclosingProject(InodeId id);
   Task<Status> PreserveMembership(InodeId id, Inode& inode);
   // Returns a garbage inode for blocks of `membership` that have existed since `birth_epoch`, and
   // that a transaction of this epoch replaces.

@@ -133,6 +133,10 @@ struct Analysis {
   // From the catalog. The projects are by their roots.
   std::map<InodeId, ProjectEntry> projects;
   std::vector<SnapshotEntry> snapshots;
+  std::vector<UsageBlockEntry> usage_blocks;
+  // From the tree.
+  std::map<ProjectId, Usage> project_usage;
+  std::map<InodeId, std::string> project_paths;
   // That of the epoch record after a repair.
   uint32_t epoch = 0;
 

@@ -45,6 +45,7 @@ Task<Status> CheckCatalog(Analysis& analysis) {
         analysis.projects.emplace(project.root, project);
       }
       std::ranges::copy(page->snapshots, std::back_inserter(analysis.snapshots));
+      std::ranges::copy(page->usage_blocks, std::back_inserter(analysis.usage_blocks));
     }
   }
   if (!root || root->pages != intact.pages) {
@@ -56,6 +57,9 @@ Task<Status> CheckCatalog(Analysis& analysis) {
 void CheckProjectRoot(Analysis& analysis, const PathNode& file, const Inode& inode) {
   const auto entry = analysis.projects.find(file.id);
   const ProjectId expected = entry != analysis.projects.end() ? entry->second.id : kVolumeProject;
+  if (entry != analysis.projects.end()) {
+    analysis.project_paths[file.id] = file.GetPath(analysis.superblock.GetRootInode());
+  }
   if (inode.project != expected) {
     analysis.Report(ProblemType::kBadInode, file,
                     fmt::format("it is the root of project {}, but the catalog has {}",

@@ -92,6 +92,13 @@ struct CheckOptions {
   std::function<void(const Problem&)> report_problem;
 };
 
+// A project whose counters differ from its files.
+struct UsageDifference {
+  std::string path;
+  Usage counted;
+  Usage found;
+};
+
 struct CheckReport {
   [[nodiscard]] bool IsClean() const { return problem_count == 0; }
   [[nodiscard]] bool NeedsRepair() const { return !IsClean() || is_in_maintenance; }
@@ -130,6 +137,8 @@ struct CheckReport {
   bool is_in_maintenance = false;
   // Descriptions of the labels (admin/labels.h) that a repair would write. They are not problems.
   std::vector<std::string> missing_labels;
+  // No problems either, since a change that races with the move of its directory causes one.
+  std::vector<UsageDifference> usage_differences;
 };
 
 // Damage is part of the report. An error means that there is no report: the device holds no

@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include "base/concurrency.h"
+#include "format/usage_records.h"
 #include "tools/fsck/file_check.h"
+#include "tools/fsck/usage_check.h"
 
 namespace diskbound {
 namespace {
@@ -20,6 +22,8 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/false));
   analysis.report.used_block_count += summary.block_count;
+  analysis.project_usage[GetChargedProject(plain.directory.get(), *inode)] +=
+      GetChargedUsage(id, *inode);
   plain.state =
       summary.has_damaged_tree ? PlainFile::State::kDamagedTree : PlainFile::State::kChecked;
   co_return Status();
@@ -84,6 +88,9 @@ void PlainFileCheck::CollectFindings() {
       analysis_.AddFix(std::move(fix));
     }
     analysis_.has_new_conflict = analysis_.has_new_conflict || worker->analysis.has_new_conflict;
+    for (const auto& [project, usage] : std::exchange(worker->analysis.project_usage, {})) {
+      analysis_.project_usage[project] += usage;
+    }
     analysis_.reader.MergeFindings(worker->analysis.reader);
   }
 }

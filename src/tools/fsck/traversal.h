@@ -39,6 +39,8 @@ struct PathNode {
   std::shared_ptr<PathNode> parent;
   std::string name;
   InodeId id;
+  // For a directory: the project that its entries are charged to.
+  uint16_t project = 0;
 };
 
 // Last in, first out, so that the number of waiting items follows the depth of the tree and not

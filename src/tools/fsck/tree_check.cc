@@ -6,8 +6,10 @@
 #include <algorithm>
 
 #include "base/concurrency.h"
+#include "format/usage_records.h"
 #include "tools/fsck/catalog_check.h"
 #include "tools/fsck/file_check.h"
+#include "tools/fsck/usage_check.h"
 #include "tools/fsck/validity.h"
 
 namespace diskbound {
@@ -125,10 +127,13 @@ Task<Status> TreeCheck::CheckInode(const PathNode& file, const Inode& inode) {
   if (summary.has_damaged_tree) {
     analysis_.suspects.damaged_files.insert(file.id);
   }
+  const ProjectId project = GetChargedProject(file.parent.get(), inode);
+  analysis_.project_usage[project] += GetChargedUsage(file.id, inode);
   if (S_ISDIR(inode.mode)) {
     CheckProjectRoot(analysis_, file, inode);
-    co_return co_await tries_.CheckDirectory(
-        std::make_shared<PathNode>(file.parent, file.name, file.id));
+    auto directory = std::make_shared<PathNode>(file.parent, file.name, file.id);
+    directory->project = IsProjectRoot(inode) ? inode.project : project;
+    co_return co_await tries_.CheckDirectory(std::move(directory));
   }
   co_return Status();
 }

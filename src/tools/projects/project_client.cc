@@ -156,6 +156,14 @@ Status SetSnapshotHold(const SnapshotPath& path, project_protocol::HoldKind kind
                        EncodeValue(project_protocol::HoldRequest{path.name, kind, is_held}));
 }
 
+Status SetQuota(const std::string& directory, project_protocol::QuotaRequest request) {
+  return RequestChange(directory, project_protocol::kSetQuota, EncodeValue(request));
+}
+
+Status RecountProject(const std::string& directory) {
+  return RequestChange(directory, project_protocol::kRecountProject);
+}
+
 Status SetSchedule(const std::string& directory, project_protocol::Schedule schedule) {
   return RequestChange(directory, project_protocol::kSetSchedule, EncodeValue(schedule));
 }

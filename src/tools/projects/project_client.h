@@ -31,6 +31,9 @@ Result<std::vector<project_protocol::ProjectInfo>> ListMountedProjects(
 Result<project_protocol::ProjectInfo> GetProject(const std::string& directory,
                                                  project_protocol::ListRequest request);
 
+Status SetQuota(const std::string& directory, project_protocol::QuotaRequest request);
+Status RecountProject(const std::string& directory);
+
 // With an `id` of 0, the snapshot gets a random one.
 Result<project_protocol::SnapshotInfo> CreateSnapshot(const SnapshotPath& path, uint64_t id = 0);
 Status DeleteSnapshot(const SnapshotPath& path);

@@ -1,0 +1,102 @@
+#include "node/quota/quota_gate.h"
+
+#include "base/coverage.h"
+#include "node/quota/usage_reader.h"
+
+namespace diskbound {
+namespace {
+
+constexpr int64_t kAllowancesPerLimit = 100;
+constexpr int kHeartbeatsPerRead = 10;
+
+Usage GetGrowth(Usage change) {
+  return {std::max<int64_t>(change.block_count, 0), std::max<int64_t>(change.inode_count, 0)};
+}
+
+// Whether `amount` is within each limit of `entry`, divided by `divisor`, that `growth` touches.
+bool IsWithinLimits(const ProjectEntry& entry, Usage growth, Usage amount, int64_t divisor = 1) {
+  const auto is_within = [&](uint64_t limit, uint64_t unit, int64_t Usage::* field) {
+    return limit == 0 || growth.*field == 0 ||
+           std::cmp_less_equal(amount.*field, limit / unit / divisor);
+  };
+  return is_within(entry.max_bytes, kBlockSize, &Usage::block_count) &&
+         is_within(entry.max_files, 1, &Usage::inode_count);
+}
+
+}  // namespace
+
+Task<Status> QuotaGate::ReadUsage(ProjectId project, View& view) {
+  CountBranch("quota.usage_read");
+  const Usage earlier_growth = view.growth;
+  const Instant start_time = session_.GetVolume().GetRuntime().Now();
+  const uint32_t epoch = session_.GetCoverage().GetEpoch();
+  const Result<CatalogPointer> catalog = co_await session_.GetCoverage().GetCatalogReader().Read();
+  if (!IsDamage(catalog)) {
+    CO_RETURN_IF_ERROR(catalog);
+  }
+  const ProjectEntry* const entry = catalog ? (*catalog)->FindProject(project) : nullptr;
+  const bool is_counted = entry != nullptr && entry->count_epoch != 0;
+  if (is_counted) {
+    CO_ASSIGN_OR_RETURN(view.used,
+                        co_await ReadProjectUsage(session_.GetReader(), **catalog, *entry));
+  }
+  view.entry = is_counted ? *entry : ProjectEntry();
+  view.growth += -earlier_growth;
+  view.epoch = epoch;
+  // The limits apply as soon as the first count has ended.
+  view.read_time = is_counted ? start_time
+                              : start_time - session_.GetVolume().GetTiming().heartbeat_interval *
+                                                 (kHeartbeatsPerRead - 1);
+  co_return Status();
+}
+
+Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(ProjectId project, Usage growth,
+                                                          BufferedWrites writes,
+                                                          int64_t uncharged_block_count) {
+  const Volume& volume = session_.GetVolume();
+  std::shared_ptr<View>& slot = views_[project];
+  const std::shared_ptr<View> view = slot =
+      slot ? slot : std::make_shared<View>(volume.GetRuntime());
+  growth = GetGrowth(growth);
+  const auto get_unread = [&] {
+    return view->growth + view->pending + Usage{writes.count_blocks()} + growth;
+  };
+  const auto is_within_limits = [&] {
+    return IsWithinLimits(view->entry, growth,
+                          view->used + get_unread() + Usage{uncharged_block_count});
+  };
+  const auto is_within_allowance = [&] {
+    const Duration max_age = volume.GetTiming().heartbeat_interval * kHeartbeatsPerRead;
+    const auto node_count = static_cast<int64_t>(session_.GetMembership().GetLiveCount());
+    return view->epoch == session_.GetCoverage().GetEpoch() &&
+           volume.GetRuntime().Now() < view->read_time + max_age && is_within_limits() &&
+           IsWithinLimits(view->entry, growth, get_unread(), kAllowancesPerLimit * node_count);
+  };
+  if (!is_within_allowance()) {
+    const Instant start_time = volume.GetRuntime().Now();
+    // Before the mutex, whose holder a commit may have to wait for.
+    if (writes.commit && writes.count_blocks() > 0) {
+      CO_RETURN_IF_ERROR(co_await writes.commit());
+    }
+    const Semaphore::Permit permit = co_await view->mutex.Acquire();
+    // The changes that have committed during an earlier read may count twice.
+    if (!is_within_allowance() &&
+        (view->read_time <= start_time || view->growth != Usage() || !is_within_limits())) {
+      CO_RETURN_IF_ERROR(co_await ReadUsage(project, *view));
+    }
+    if (!is_within_limits()) {
+      CountBranch("quota.exceeded");
+      co_return MakeError(EDQUOT);
+    }
+  }
+  view->pending += growth;
+  co_return Admission(view.get(), [view, growth](const void*) { view->pending += -growth; });
+}
+
+void QuotaGate::RecordCommit(ProjectId project, Usage change) {
+  if (const auto found = views_.find(project); found != views_.end()) {
+    found->second->growth += GetGrowth(change);
+  }
+}
+
+}  // namespace diskbound

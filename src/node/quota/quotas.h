@@ -1,0 +1,49 @@
+// Counts every transaction's effect on the usage of projects, and enforces their limits.
+#pragma once
+
+#include "node/quota/quota_gate.h"
+#include "node/quota/usage_ledger.h"
+
+namespace diskbound {
+
+// Returns the project that the entries of `directory` are charged to, or nothing if that is
+// unknown. Sends no command on a volume without projects.
+Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, InodeId directory);
+// Likewise for a linked `inode`.
+Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, const Inode& inode);
+
+// Whether the catalog of this node's epoch has a limit for `project`, or without one for any.
+bool HasQuota(Session& session, std::optional<ProjectId> project = std::nullopt);
+
+class Quotas {
+ public:
+  // The function returns QuotaGate::BufferedWrites::count_blocks for a project.
+  explicit Quotas(std::function<int64_t(ProjectId)> count_buffered_blocks)
+      : count_buffered_blocks_(std::move(count_buffered_blocks)) {}
+
+  // The last commit hook. Fails with EDQUOT if an inode enters a project that has no room for it.
+  // The growth of a file has been admitted by its write.
+  Task<Status> PrepareCommit(Session& session, Transaction& transaction);
+
+  // For a write that adds `block_count` blocks. `commit_writes` commits the project's buffers.
+  Task<Result<QuotaGate::Admission>> AdmitWrite(Session& session, ProjectId project,
+                                                int64_t block_count, int64_t uncharged_block_count,
+                                                std::function<Task<Status>()> commit_writes);
+
+ private:
+  struct SessionState {
+    explicit SessionState(Session& session) : ledger(session), gate(session) {}
+
+    UsageLedger ledger;
+    QuotaGate gate;
+  };
+
+  // The state of the previous session is dropped, once that has no task left.
+  SessionState& GetState(Session& session);
+
+  const std::function<int64_t(ProjectId)> count_buffered_blocks_;
+  Incarnation incarnation_;
+  std::unique_ptr<SessionState> state_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,54 @@
+// Counts projects in the background, while they change.
+#pragma once
+
+#include <map>
+
+#include "node/projects/snapshot_tree.h"
+#include "node/quota/tree_count.h"
+
+namespace diskbound {
+
+// A recount walks a temporary snapshot, and stores its usage less the counters' values at its cut
+// as ProjectEntry::base_usage. Any node can continue it, and several may run it at once.
+class Recounter {
+ public:
+  Recounter(Volume& volume, CatalogReader& catalog, SnapshotTree& snapshots)
+      : volume_(volume), catalog_(catalog), snapshots_(snapshots) {}
+
+  // Requests a recount of the project whose root is `root`, and starts it. With `only_if_counted`,
+  // does nothing for a project whose usage is not kept.
+  Task<Status> RequestRecount(Session& session, InodeId root, bool only_if_counted);
+  // Starts the recount that the project has been marked for, and waits briefly for its end.
+  Task<> StartRecount(Session& session, InodeId root);
+  // For the node that maintains the catalog: starts the recounts that have waited for a lease
+  // period, because their node may have ended.
+  void AdoptRecounts(Session& session, const Catalog& catalog);
+
+  // How many inodes this node's walk of the project has counted, or 0.
+  [[nodiscard]] uint64_t GetProgress(InodeId root) const;
+
+ private:
+  struct Run {
+    explicit Run(Runtime& runtime) : finished(runtime) {}
+
+    Event finished;
+    TreeCount count;
+    // A request has arrived since the catalog was read.
+    bool has_new_request = false;
+  };
+
+  std::shared_ptr<Run> SpawnRun(Session& session, InodeId root);
+  Task<> RunUntilCounted(Session& session, InodeId root, std::shared_ptr<Run> run);
+  // Returns whether nothing is left to do.
+  Task<Result<bool>> RunStep(Session& session, InodeId root, Run& run);
+  Task<Status> CountSnapshot(Session& session, InodeId root, SnapshotEntry snapshot, Run& run);
+
+  Volume& volume_;
+  CatalogReader& catalog_;
+  SnapshotTree& snapshots_;
+  // Both by the project's root.
+  std::map<InodeId, std::shared_ptr<Run>> runs_;
+  std::map<InodeId, Instant> adoption_times_;
+};
+
+}  // namespace diskbound

@@ -1,0 +1,20 @@
+// Adds up the counters of all slots.
+#pragma once
+
+#include "node/catalog/catalog.h"
+#include "node/transaction/record_reader.h"
+
+namespace diskbound {
+
+// Returns the sum of the changes of `project` in the epochs before `end_epoch`, whose cut must have
+// ended, or without one in all epochs. It includes each change that committed before the call, if
+// `catalog` was read after that. Skips damaged counters. Fails with EAGAIN if a later recount has
+// replaced a mark of `end_epoch`.
+Task<Result<Usage>> SumUsageChanges(RecordReader& reader, const Catalog& catalog, ProjectId project,
+                                    std::optional<uint32_t> end_epoch = std::nullopt);
+
+// Likewise, for the usage of a project that has been counted.
+Task<Result<Usage>> ReadProjectUsage(RecordReader& reader, const Catalog& catalog,
+                                     const ProjectEntry& project);
+
+}  // namespace diskbound

@@ -36,6 +36,7 @@ class FinalCheck {
       return MakeError(EPROTO, "fsck counts {} inodes, and listings {}", report.used_inode_count,
                        inodes_.size());
     }
+    RETURN_IF_ERROR(CheckUsageCounters(cluster_, report));
     RETURN_IF_ERROR(RemoveSnapshots(cluster_));
     RETURN_IF_ERROR(RemoveEverything());
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {

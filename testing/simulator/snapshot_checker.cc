@@ -242,6 +242,7 @@ CatalogPage SnapshotChecker::ReadCatalog() const {
     const CatalogPage page = DecodeBlock<CatalogPage>(block).value();
     std::ranges::copy(page.projects, std::back_inserter(catalog.projects));
     std::ranges::copy(page.snapshots, std::back_inserter(catalog.snapshots));
+    std::ranges::copy(page.usage_blocks, std::back_inserter(catalog.usage_blocks));
   }
   return catalog;
 }

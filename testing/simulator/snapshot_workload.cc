@@ -81,6 +81,7 @@ struct SnapshotCall {
   const char* name;
   Task<Status> task;
   std::vector<int> race_errors;
+  bool changes_projects = false;
 };
 
 Task<Status> CreateSnapshotOf(Filesystem& filesystem, InodeId root, std::string name) {
@@ -91,20 +92,30 @@ Task<Status> CreateSnapshotOf(Filesystem& filesystem, InodeId root, std::string 
 SnapshotCall ChooseSnapshotCall(SimulatedCluster& cluster, size_t node_index, Random& random) {
   Filesystem& filesystem = *cluster.GetNode(node_index).filesystem;
   CatalogPage catalog = cluster.GetSnapshotChecker().ReadCatalog();
-  std::erase_if(catalog.snapshots,
-                [](const SnapshotEntry& entry) { return entry.state != SnapshotState::kComplete; });
+  std::erase_if(catalog.snapshots, [](const SnapshotEntry& entry) { return !entry.IsVisible(); });
   const InodeId root = catalog.projects.empty() || random.GenerateBool(0.4)
                            ? cluster.GetRoot()
                            : random.ChooseElement(catalog.projects).root;
   if (random.GenerateBool(0.15)) {
     return {"create project",
             Projects(filesystem).CreateProject({}, ChooseLiveDirectory(cluster, root, random)),
-            {EEXIST, ENOENT, ESTALE}};
+            {EEXIST, ENOENT, ESTALE},
+            /*changes_projects=*/true};
   }
   if (root != cluster.GetRoot() && random.GenerateBool(0.1)) {
     return {"delete project",
             Projects(filesystem).DeleteProject({}, root),
-            {ENOTEMPTY, EINVAL, ENOENT, ESTALE}};
+            {ENOTEMPTY, EINVAL, ENOENT, ESTALE},
+            /*changes_projects=*/true};
+  }
+  if (random.GenerateBool(0.1)) {
+    return {"recount project", Projects(filesystem).RecountProject({}, root), {EINVAL}};
+  }
+  if (random.GenerateBool(0.05)) {
+    // No workload reaches this limit, but writers use up their allowances.
+    return {"set quota",
+            Projects(filesystem).SetQuota({}, root, {true, true, 1'000'000'000, 100'000}),
+            {EINVAL}};
   }
   if (random.GenerateBelow(kMaxSimulatedSnapshotCount) >= catalog.snapshots.size()) {
     return {"create snapshot",
@@ -146,7 +157,11 @@ Task<> RunSnapshotOperation(SimulatedCluster& cluster, size_t node_index, Random
   const Instant start = world.Now();
   SnapshotCall call = ChooseSnapshotCall(cluster, node_index, random);
   Trace(world, [&] { return fmt::format("node-{} invokes {}", node_index, call.name); });
+  cluster.AddUnfinishedProjectChanges(call.changes_projects ? 1 : 0);
   const Status status = co_await std::move(call.task);
+  if (status || std::ranges::count(call.race_errors, status.error().code) > 0) {
+    cluster.AddUnfinishedProjectChanges(call.changes_projects ? -1 : 0);
+  }
   const std::string result =
       fmt::format("{}: {}", call.name, status ? "success" : status.error().ToString());
   Trace(world, [&] { return fmt::format("node-{} returns {}", node_index, result); });
@@ -164,6 +179,24 @@ Task<> RunSnapshotOperation(SimulatedCluster& cluster, size_t node_index, Random
   }
 }
 
+Status CheckUsageCounters(SimulatedCluster& cluster, const CheckReport& report) {
+  const bool has_link = std::ranges::count(cluster.GetHistory().operations, OperationType::kLink,
+                                           &Operation::type) > 0;
+  if (has_link || cluster.HasUnfinishedProjectChange() ||
+      GetBranchCount("quota.directory_transferred") + GetBranchCount("quota.change_dropped") > 0) {
+    return {};
+  }
+  if (GetBranchCount("quota.counter_marked") > 0) {
+    CountBranch("check.usage_compared");
+  }
+  if (report.usage_differences.empty()) {
+    return {};
+  }
+  const auto& [path, counted, found] = report.usage_differences.front();
+  return MakeError(EPROTO, "project {} has {} blocks in {} files, but counts {} in {}", path,
+                   found.block_count, found.inode_count, counted.block_count, counted.inode_count);
+}
+
 Status RemoveSnapshots(SimulatedCluster& cluster) {
   constexpr int kTimeoutLeasePeriods = 40;
   World& world = cluster.GetWorld();
@@ -172,7 +205,7 @@ Status RemoveSnapshots(SimulatedCluster& cluster) {
   const Instant deadline = world.Now() + kTimeoutLeasePeriods * cluster.GetLeasePeriod();
   for (Status status;; world.RunFor(cluster.GetLeasePeriod() / 4)) {
     CatalogPage catalog = checker.ReadCatalog();
-    if (catalog.projects.empty() && catalog.snapshots.empty()) {
+    if (catalog == CatalogPage()) {
       return {};
     }
     RETURN_IF_ERROR(cluster.GetStatus());
@@ -184,8 +217,7 @@ Status RemoveSnapshots(SimulatedCluster& cluster) {
     const size_t index = world.GetRandom().GenerateBelow(cluster.GetNodeCount());
     SimulatedNode& node = cluster.GetNode(index);
     Projects projects(*node.filesystem);
-    std::erase_if(catalog.snapshots,
-                  [](const auto& entry) { return entry.state != SnapshotState::kComplete; });
+    std::erase_if(catalog.snapshots, [](const auto& entry) { return !entry.IsVisible(); });
     if (catalog.snapshots.empty()) {
       for (const ProjectEntry& project : catalog.projects) {
         status = world.Run(*node.process, projects.DeleteProject({}, project.root));

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/concurrency.h"
+#include "base/coverage.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
 #include "node/operations/project_root.h"
@@ -67,6 +68,7 @@ Task<Status> RequestEnclosingRecount(Node& node, Session& session, InodeId direc
 Task<> RecountEnclosingProject(Node& node, Session& session, InodeId directory, uint32_t epoch) {
   if (const Status status = co_await RequestEnclosingRecount(node, session, directory, epoch);
       !status) {
+    CountBranch("quota.change_dropped");
     spdlog::warn("the project around directory {} may need `project recount`: {}", directory.block,
                  status.error().ToString());
   }

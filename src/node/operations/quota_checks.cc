@@ -157,6 +157,7 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
   }
   transaction.GetAllocationLog().moved_usage[*from] += -tree->second.count.usage;
   transaction.GetAllocationLog().moved_usage[*to] += tree->second.count.usage;
+  CountBranch("quota.directory_transferred");
   transfers_.push_back({id, *from, *to, transaction.GetEpoch()});
   co_return Status();
 }
@@ -180,7 +181,6 @@ Task<Status> DirectoryTransfers::CountMissingTree() {
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {
   constexpr size_t kConcurrency = 16;
-  CountBranch("quota.directory_transferred");
   // The cut makes every node forget the ancestors that it knows.
   CO_RETURN_IF_ERROR(co_await session_.GetRunner().GetEpochGate().EndEpoch(transfer.epoch));
   const CountedTree& tree = trees_.at(transfer.directory);

@@ -1,0 +1,256 @@
+#include "base/coverage.h"
+#include "support/project_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+using project_protocol::UsageState;
+
+class QuotaTest : public ProjectFixture {
+ protected:
+  static std::string MakeData(size_t block_count) {
+    return std::string(block_count * kBlockSize, 'x');
+  }
+
+  void SetQuota(const std::string& project, uint64_t block_count, uint64_t file_count) {
+    CHECK(Run(Projects(second_).SetQuota(root_, GetId(project),
+                                         {true, true, block_count * kBlockSize, file_count})));
+  }
+  // Returns the blocks and the files that `second_` reports, once no recount is pending.
+  std::pair<int, int> ReadUsage(const std::string& path) {
+    const InodeId id = LookUpPath(second_, path).value().id;
+    for (int count = 0; count < 10; ++count, world_.RunFor(kLeasePeriod)) {
+      const auto list = Run(Projects(second_).ListProjects(root_, id, {.includes_usage = true}));
+      if (const auto& project = list.value().projects.at(0);
+          project.usage_state == UsageState::kCounted) {
+        return {project.used_bytes / kBlockSize, project.used_files};
+      }
+    }
+    return {-1, -1};
+  }
+  void ExpectExactCounters() { EXPECT_THAT(CheckVolume().usage_differences, testing::IsEmpty()); }
+
+  // Appends to a file without a sync until a write fails.
+  static Task<> AppendUntilError(Filesystem& node, EntryName entry, int& error_code) {
+    const Credentials caller;
+    const OpenedFile file = (co_await node.Create(caller, entry, 0644, O_WRONLY)).value();
+    const Bytes data(kBlockSize);
+    Status status;
+    while (status) {
+      status = co_await node.Write(caller, file.handle, std::nullopt, data);
+    }
+    CHECK(co_await node.Flush(file.handle));
+    node.Release(file.handle);
+    error_code = status.error().code;
+  }
+  static Task<> CreateUntilError(Filesystem& node, EntryName prefix, int max_count,
+                                 int& error_code) {
+    const Credentials caller;
+    Result<Attributes> result;
+    for (int index = 0; result && index < max_count; ++index) {
+      const EntryName entry = {prefix.directory, prefix.name + std::to_string(index)};
+      result = co_await node.MakeNode(caller, entry, S_IFREG);
+    }
+    error_code = result ? -1 : result.error().code;
+  }
+  void WaitForResults(std::span<const int> error_codes) {
+    while (std::ranges::count(error_codes, 0) > 0) {
+      world_.RunFor(100ms);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, QuotaTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(QuotaTest, UsageFollowsEveryKindOfChange) {
+  MakeProjects({"p", "q"});
+  MakeDirectories({"p/d", "p/d/e"});
+  WriteFile("p/d/e/file", MakeData(10));
+  ASSERT_OK(TryWriteFile(second_, "p/other", MakeData(5)));
+  ASSERT_OK(Run(first_.MakeSymlink(root_, GetEntry("p/symlink"), "target")));
+  EXPECT_EQ(ReadUsage("p"), std::pair(16, 5));
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/other"), {.size = 1})));
+  MovePath("p/other", "q/other");
+  ASSERT_OK(Run(first_.Link(root_, GetId("q/other"), GetEntry("p/link"))));
+  EXPECT_EQ(ReadUsage("p"), std::pair(11, 4));
+  EXPECT_EQ(ReadUsage("q"), std::pair(1, 1));
+  RemoveFile("q/other");
+  EXPECT_EQ(ReadUsage("q"), std::pair(0, 0));
+  MovePath("p/symlink", "p/link");
+  EXPECT_EQ(ReadUsage("p"), std::pair(11, 4));
+  ExpectExactCounters();
+}
+
+TEST_P(QuotaTest, MovedDirectoryTakesItsUsageAlong) {
+  MakeProjects({"p", "q"});
+  MakeDirectories({"p/d", "p/d/e"});
+  ASSERT_OK(TryWriteFile(second_, "p/d/e/file", MakeData(10)));
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/d/e/file"), GetEntry("p/d/link"))));
+  MovePath("p/d", "q/d");
+  ASSERT_OK(TryWriteFile(second_, "q/d/e/later", MakeData(1)));
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+  EXPECT_EQ(ReadUsage("q"), std::pair(11, 4));
+  ExpectExactCounters();
+}
+
+TEST_P(QuotaTest, NewAndDeletedProjectsChangeTheEnclosingOne) {
+  MakeProjects({"p"});
+  MakeDirectories({"p/d"});
+  WriteFile("p/d/file", MakeData(3));
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/d/file"), GetEntry("p/d/link"))));
+  ASSERT_OK(Run(Projects(first_).CreateProject(root_, GetId("p/d"))));
+  EXPECT_EQ(ReadUsage("p/d"), std::pair(3, 1));
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+  ASSERT_OK(Run(Projects(first_).DeleteProject(root_, GetId("p/d"))));
+  EXPECT_EQ(ReadUsage("p"), std::pair(3, 2));
+  MakeProjects({"reused"});
+  WriteFile("reused/file", MakeData(1));
+  EXPECT_EQ(ReadUsage("reused"), std::pair(1, 1));
+  EXPECT_THAT(ListSnapshotNames("p"), testing::IsEmpty());
+  ExpectExactCounters();
+}
+
+TEST_P(QuotaTest, RecountIsExactBesideWriters) {
+  MakeProjects({"p"});
+  std::array<int, 2> codes{};
+  process_.Spawn(CreateUntilError(first_, GetEntry("p/a"), 200, codes[0]));
+  process_.Spawn(CreateUntilError(second_, GetEntry("p/b"), 200, codes[1]));
+  while (codes[0] == 0) {
+    ASSERT_OK(Run(Projects(second_).RecountProject(root_, GetId("p"))));
+    world_.RunFor(20ms);
+  }
+  WaitForResults(codes);
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 400));
+}
+
+TEST_P(QuotaTest, TakeoverAndRejoinLoseNoChange) {
+  MakeProjects({"p"});
+  for (int round = 1; round <= 2; ++round) {
+    for (int index = 0; index < 5; ++index) {
+      WriteFile(fmt::format("p/{}-{}", round, index), MakeData(2));
+    }
+    StallFirst();
+    world_.RunFor(2 * kLeasePeriod);
+    EXPECT_EQ(ReadUsage("p"), std::pair(round * 10, round * 5));
+    Heal();
+  }
+  ExpectExactCounters();
+}
+
+TEST_P(QuotaTest, NodeServesMoreProjectsThanItsJournalLists) {
+  std::vector<std::string> projects;
+  for (int index = 0; index < 9; ++index) {
+    MakeProjects({projects.emplace_back(fmt::format("p{}", index))});
+  }
+  for (int round = 0; round < 8; ++round) {
+    for (const std::string& project : projects) {
+      WriteFile(fmt::format("{}/{}", project, round), MakeData(1));
+    }
+    world_.RunFor(2s);
+  }
+  EXPECT_GT(TakeBranchCounts()["quota.delta_evicted"], 0);
+  for (const std::string& project : projects) {
+    EXPECT_EQ(ReadUsage(project), std::pair(8, 8));
+  }
+}
+
+TEST_P(QuotaTest, ConcurrentWritersOvershootByAtMostOnePercent) {
+  constexpr int kLimit = 1000;
+  MakeProjects({"p"});
+  SetQuota("p", kLimit, 0);
+  std::array<int, 4> codes{};
+  for (size_t index = 0; index < codes.size(); ++index) {
+    process_.Spawn(AppendUntilError(index % 2 == 0 ? first_ : second_,
+                                    GetEntry(fmt::format("p/{}", index)), codes.at(index)));
+  }
+  WaitForResults(codes);
+  EXPECT_THAT(codes, testing::Each(EDQUOT));
+  EXPECT_NEAR(ReadUsage("p").first, kLimit, kLimit / 100.0);
+}
+
+TEST_P(QuotaTest, ConcurrentCreatorsOvershootByAtMostOnePercent) {
+  constexpr int kLimit = 400;
+  MakeProjects({"p"});
+  SetQuota("p", 0, kLimit);
+  std::array<int, 2> codes{};
+  process_.Spawn(CreateUntilError(first_, GetEntry("p/a"), 2 * kLimit, codes[0]));
+  process_.Spawn(CreateUntilError(second_, GetEntry("p/b"), 2 * kLimit, codes[1]));
+  WaitForResults(codes);
+  EXPECT_THAT(codes, testing::Each(EDQUOT));
+  EXPECT_NEAR(ReadUsage("p").second, kLimit, kLimit / 100.0);
+}
+
+TEST_P(QuotaTest, FullProjectAllowsWhatAddsNothing) {
+  MakeProjects({"p"});
+  MakeDirectories({"outside", "outside/d"});
+  WriteFile("p/a", MakeData(4));
+  WriteFile("p/b", MakeData(4));
+  WriteFile("outside/file", MakeData(4));
+  SetQuota("p", 8, 2);
+  EXPECT_TRUE(HasErrorCode(TryWriteFile(first_, "p/new", ""), EDQUOT));
+  for (const char* source : {"outside/file", "outside/d"}) {
+    EXPECT_EQ(RunForErrno(
+                  first_.Rename(root_, GetEntry(source), GetEntry("p/new"), RenameMode::kReplace)),
+              EDQUOT);
+  }
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/a"), O_WRONLY)).value();
+  EXPECT_EQ(RunForErrno(Append(first_, handle, "x")), EDQUOT);
+  ASSERT_OK(Run(first_.Write(root_, handle, 0, Bytes(kBlockSize))));
+  ASSERT_OK(Run(first_.Sync(handle)));
+  MovePath("outside/file", "p/b");
+
+  ASSERT_OK(Run(second_.Unlink(root_, GetEntry("p/b"))));
+  ASSERT_OK(Run(Append(first_, handle, "x")));
+  ASSERT_OK(Run(first_.Sync(handle)));
+  first_.Release(handle);
+  const SpaceStatistics space = Run(second_.GetSpaceStatistics(GetId("p/a"))).value();
+  EXPECT_EQ(std::tuple(space.capacity, space.available_block_count, space.available_inode_count),
+            std::tuple(8, 3, 1));
+  SetQuota("p", 0, 0);
+  WriteFile("p/large", MakeData(100));
+}
+
+TEST_P(QuotaTest, UnnamedFileMustFitAndKeepsItsDataAfterARefusedLink) {
+  MakeProjects({"p"});
+  SetQuota("p", 8, 0);
+  const OpenedFile file = Run(first_.CreateUnnamed(root_, GetId("p"), 0644, O_RDWR)).value();
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(6))));
+  EXPECT_EQ(RunForErrno(Append(first_, file.handle, MakeData(6))), EDQUOT);
+  WriteFile("p/other", MakeData(6));
+  EXPECT_EQ(RunForErrno(first_.Link(root_, file.attributes.id, GetEntry("p/file"))), EDQUOT);
+  RemoveFile("p/other");
+  ASSERT_OK(Run(first_.Link(root_, file.attributes.id, GetEntry("p/file"))));
+  first_.Release(file.handle);
+  EXPECT_EQ(ReadUsage("p"), std::pair(6, 1));
+}
+
+TEST_P(QuotaTest, DamagedCounterFailsNoCallAndShowsInTheCheck) {
+  MakeProjects({"p"});
+  WriteFile("p/a", MakeData(1));
+  const uint64_t key = first_.GetSuperblock().volume_key;
+  for (SectorNumber sector(0); sector < SectorNumber(1 << 18); ++sector) {
+    const Sector image = lun_.GetStore().ReadSector(sector);
+    if (PeekRecordType(image) == RecordType::kUsage && DecodeRecord(image, key, sector)) {
+      lun_.GetStore().Write(sector, Sector{1});
+    }
+  }
+  const CheckReport report = CheckStore(lun_.GetStore(), /*verify_data=*/false).value();
+  EXPECT_THAT(report.problems,
+              testing::Each(testing::Field(&Problem::type, ProblemType::kBadRecord)));
+  ASSERT_THAT(report.usage_differences, testing::SizeIs(1));
+  EXPECT_EQ(report.usage_differences[0].path, "/p");
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  EXPECT_EQ(ReadUsage("p"), std::pair(1, 1));
+  RemoveFile("p/a");
+}
+
+TEST_P(QuotaTest, OnlyRootSetsAQuota) {
+  const Credentials owner = {.uid = 7, .gid = 7};
+  MakeProjects({"p"});
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p"), {.uid = owner.uid})));
+  EXPECT_EQ(RunForErrno(Projects(first_).SetQuota(owner, GetId("p"), {true, true})), EPERM);
+  EXPECT_EQ(RunForErrno(Projects(first_).RecountProject(owner, GetId("p"))), EPERM);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -97,9 +97,11 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Freeing a file without a tombstone](release-without-tombstone.md)
 - [rename advances the change time, and a publish does not pay for it](rename-change-time.md)
 - [Renames that the kernel decides by itself](rename-lookups.md)
+- [A repair reads each intact file once](repair-passes.md)
 - [Repair: staged passes of single-sector changes](repair.md)
 - [`diskbound restore`](restore-command.md)
 - [Results against the goals](results-against-goals.md)
+- [A scrub that resumes, in bounded memory](resumable-scrub.md)
 - [A mirror of the root directory](root-mirror.md)
 - [Defaults of the operator tools and the SCSI back end](safe-defaults.md)
 - [Listing a tree with attributes](scan.md)
@@ -120,6 +122,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [sync, syncfs and umount](sync-and-umount.md)
 - [Reading a caller's system call from /proc](system-call-arguments.md)
 - [Independent review of changed tests, and of the deferred inode body](test-review.md)
+- [Thin LUNs: preferred regions and trim](thin-luns.md)
 - [Fencing a paused tool](tool-fencing.md)
 - [Operator tools and unreadable sectors](tools-and-medium-errors.md)
 - [Listings, tree walks and gdal2tiles](tree-walks.md)
@@ -440,6 +443,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1522: each handover of a write lock recalled all size keys](bug-1522-handover-recalls-size-keys.md)
 - [Bug 1524: identity checks doubled the round trips on SCSI](bug-1524-identity-checks-double-latency.md)
 - [1528: the service gave up on a late LUN](bug-1528-late-lun.md)
+- [1529: churn mapped the whole of a thin LUN](bug-1529-churn-maps-thin-lun.md)
 - [Bug 1541: a clone's mount reset the LUN once per node, or reported its name as in use](bug-1541-mounting-a-clone.md)
 - [Bug 1542: an added designator stopped all paths](bug-1542-added-designator-stops-paths.md)
 - [1544: generic mount options failed](bug-1544-fstab-options.md)
@@ -466,3 +470,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)
+- [2040: a write-protected snapshot did not mount](bug-2040-write-protected-snapshot.md)
+- [2041: an open failed while its key list and its node's slot both had errors](bug-2041-open-fails-beside-slot-error.md)
+- [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)

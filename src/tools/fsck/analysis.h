@@ -8,6 +8,7 @@
 #include "tools/fsck/fsck.h"
 #include "tools/fsck/progress_timer.h"
 #include "tools/fsck/traversal.h"
+#include "tools/fsck/verified_files.h"
 #include "tools/fsck/volume_reader.h"
 
 namespace diskbound {
@@ -57,6 +58,8 @@ struct Suspects {
   absl::flat_hash_set<InodeId> relisted_orphans;
   // Groups without a bitmap that a pass has read completely, so that later passes need not.
   std::vector<bool> groups_without_records;
+  // From the last pass of a repair. Reset it if anybody else may have committed since.
+  std::shared_ptr<VerifiedFiles> verified_files;
 };
 
 // One element of an orphan queue, of a list or of a journal's allocation log.
@@ -125,6 +128,8 @@ struct Analysis {
   // Each worker thread has an analysis of its own, which shares only this and the contested blocks.
   const std::shared_ptr<BlockSet> shared_owned_blocks;
   BlockSet& owned_blocks = *shared_owned_blocks;
+  // Null unless this is a repair, and in the analyses that check plain files.
+  std::shared_ptr<VerifiedFiles> verified_files;
   CheckReport report;
   // This pass added to `suspects.contested_blocks`, so it may blame the wrong owner.
   bool has_new_conflict = false;

@@ -5,7 +5,7 @@ import json
 import os
 import signal
 
-from harness import BackgroundCall, expect_equal, expect_true, get_outcome, register_case, write_file
+from harness import BackgroundCall, expect_equal, expect_true, get_outcome, register_case, set_user, write_file
 from snapshot_commands import expect_clean_volume, get_error, run_diskbound
 
 CHUNK_SIZE = 128 << 10
@@ -85,3 +85,20 @@ def check_file_limit_and_invalid_arguments(cluster):
         expect_true(expected in error, f"{arguments} printed {error!r}")
     run_diskbound(cluster, "quota", "set", f"{root}/p", "--files", "0")
     os.mkdir(f"{root}/p/new")
+
+
+@register_case()
+def check_root_keeps_a_reserve(cluster):
+    (root,) = cluster.start_nodes("node", size="1500M")
+    os.chmod(cluster.directory, 0o755)
+    os.chmod(root, 0o777)
+    client = cluster.start_client()
+    client.run_call(set_user, 4321)
+    expect_equal(client.get_outcome(write_files, f"{root}/user"), "ENOSPC", "the user's writes")
+    space = client.run_call(os.statvfs, root)
+    expect_true(space.f_bavail * space.f_frsize < 10 * CHUNK_SIZE, f"the user's statvfs: {space}")
+    expect_equal(get_outcome(write_file, f"{root}/root", bytes(50_000_000)), "ok", "root's write")
+    expect_equal(client.get_outcome(os.mkdir, f"{root}/new"), "ENOSPC", "the user's mkdir")
+    for index in range(40):
+        client.run_call(os.unlink, f"{root}/user-{index}")
+    expect_equal(client.get_outcome(write_file, f"{root}/again", b"data"), "ok", "a later write")

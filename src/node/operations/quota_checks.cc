@@ -1,10 +1,12 @@
 #include "node/operations/quota_checks.h"
 
+#include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/directory/listing.h"
+#include "node/inode/permissions.h"
 #include "node/lock/size_push.h"
 #include "node/operations/project_root.h"
 #include "node/quota/usage_reader.h"
@@ -83,14 +85,44 @@ Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatis
   }
   if (project->max_bytes != 0) {
     const uint64_t remainder = get_remainder(project->max_bytes / kBlockSize, used.block_count);
+    const uint64_t user_count = space.available_block_count - space.root_block_count;
     space.free_block_count = std::min(space.free_block_count, remainder);
     space.available_block_count = std::min(space.available_block_count, remainder);
+    space.root_block_count = space.available_block_count - std::min(user_count, remainder);
     space.capacity = used.block_count + space.free_block_count;
   }
   co_return Status();
 }
 
 }  // namespace
+
+uint64_t GetRootReserveSize(uint64_t capacity) {
+  constexpr uint64_t kGigabyteBlockCount = 1'000'000'000 / kBlockSize;
+  // The writes that nodes have not reported yet would use up a smaller reserve.
+  return capacity < kGigabyteBlockCount
+             ? 0
+             : std::clamp(kGigabyteBlockCount, capacity / 100, capacity / 20);
+}
+
+Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
+                              uint64_t block_count) {
+  const Instant now = node.volume.GetRuntime().Now();
+  Allocator& allocator = session.GetAllocator();
+  const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
+  if (IsRoot(caller) || reserve == 0 || now < node.ample_space_end) {
+    co_return Status();
+  }
+  // More than a node writes between two heartbeats.
+  constexpr uint64_t kAmpleBlockCount = 16'000'000'000 / kBlockSize;
+  const uint64_t available_count = allocator.GetSummary().available_block_count;
+  if (available_count > reserve + kAmpleBlockCount) {
+    node.ample_space_end = now + node.volume.GetTiming().heartbeat_interval;
+  }
+  if (available_count >= reserve + block_count || HasCapability(caller, CAP_SYS_RESOURCE)) {
+    co_return Status();
+  }
+  co_return co_await allocator.WaitForFreeBlocks(reserve + block_count);
+}
 
 int64_t CountBufferedBlocks(const Node& node, ProjectId project) {
   int64_t count = 0;

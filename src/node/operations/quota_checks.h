@@ -6,6 +6,13 @@
 
 namespace diskbound {
 
+// The free blocks of a volume of `capacity` blocks that only root may use.
+uint64_t GetRootReserveSize(uint64_t capacity);
+// Precedes a creation or write of `block_count` blocks, outside a transaction. Fails as
+// Allocator::Reserve does if `caller` would use that reserve.
+Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
+                              uint64_t block_count);
+
 // Returns an upper bound of the blocks that this node's accepted writes add to `project`.
 int64_t CountBufferedBlocks(const Node& node, ProjectId project);
 

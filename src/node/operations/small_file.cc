@@ -6,6 +6,7 @@
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
+#include "node/operations/quota_checks.h"
 #include "node/operations/unnamed_file.h"
 
 namespace diskbound {
@@ -87,6 +88,8 @@ Task<Result<Attributes>> PublishSmallFile(Node& node, Session& session, const Cr
   CO_ASSIGN_OR_RETURN(const EntryName entry,
                       co_await ResolvePublishPath(node, session, caller, directory, file.path));
   CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, entry));
+  CO_RETURN_IF_ERROR(
+      co_await CheckRootReserve(node, session, caller, 1 + GetBlockCount(file.data.size())));
   const Semaphore::Permit permit = co_await node.publication_permits.Acquire();
   // A stale cached leaf would cost a compare-and-write and the data's write. The transaction
   // reports any error.

@@ -90,6 +90,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Key lists by plain writes](plain-key-writes.md)
 - [Projects: the catalog, membership and reading](project-catalog.md)
 - [Publishing speed: where the time goes, and what was tried](publish-speed.md)
+- [Quotas](quotas.md)
 - [A read whose buffer is a shared mapping](reads-into-mappings.md)
 - [Round trips of real programs](real-programs.md)
 - [A compare-and-write that the device refuses](refused-commands.md)

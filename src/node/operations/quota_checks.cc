@@ -124,7 +124,7 @@ Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& c
   co_return co_await allocator.WaitForFreeBlocks(reserve + block_count);
 }
 
-int64_t CountBufferedBlocks(const Node& node, ProjectId project) {
+int64_t CountBufferedBlocks(Node& node, ProjectId project) {
   int64_t count = 0;
   for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
     count += HasChargedWrites(*lock.file, project) ? GetBufferedGrowth(*lock.file) : 0;
@@ -200,7 +200,7 @@ Task<Status> DirectoryTransfers::CountMissingTree() {
   const TreeSource source = {
       .read_entries = [&](InodeId directory) -> Task<Result<std::vector<DirectoryEntry>>> {
         CO_RETURN_IF_ERROR(call.CheckNotCancelled());
-        co_return co_await ReadEntries(session_.GetRunner(), node_.trie, directory);
+        co_return co_await ReadEntries(session_, node_.trie, directory);
       },
       .read_inode = [&](InodeId file) { return node_.reader.ReadValue<Inode>(file.GetAddress()); }};
   CountedTree& tree = trees_[id];

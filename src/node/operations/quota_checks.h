@@ -14,7 +14,7 @@ Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& c
                               uint64_t block_count);
 
 // Returns an upper bound of the blocks that this node's accepted writes add to `project`.
-int64_t CountBufferedBlocks(const Node& node, ProjectId project);
+int64_t CountBufferedBlocks(Node& node, ProjectId project);
 
 // Precedes a write of `size` bytes at `offset`, or at the end, and must not hold a file's mutex.
 // The result must exist until the buffer has the data. Fails with EDQUOT.

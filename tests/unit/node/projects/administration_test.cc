@@ -177,6 +177,7 @@ TEST_P(ProjectAdministrationTest, PeerContinuesTheScheduleOfADeadNode) {
 TEST_P(ProjectAdministrationTest, InterruptedCreationLeavesNothingBehind) {
   MakeProjects({"p"});
   const InodeId id = GetId("p");
+  WaitForReclamation();
   const uint64_t block_count = CheckVolume().used_block_count;
   for (const bool is_repeated : {false, true}) {
     // The first CAW of the cut follows the commit of the incomplete entry.

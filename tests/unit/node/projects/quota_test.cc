@@ -147,6 +147,7 @@ TEST_P(QuotaTest, NodeServesMoreProjectsThanItsJournalLists) {
       WriteFile(fmt::format("{}/{}", project, round), MakeData(1));
     }
     world_.RunFor(2s);
+    std::ranges::reverse(projects);
   }
   EXPECT_GT(TakeBranchCounts()["quota.delta_evicted"], 0);
   for (const std::string& project : projects) {
@@ -213,6 +214,8 @@ TEST_P(QuotaTest, FullProjectAllowsWhatAddsNothing) {
 TEST_P(QuotaTest, UnnamedFileMustFitAndKeepsItsDataAfterARefusedLink) {
   MakeProjects({"p"});
   SetQuota("p", 8, 0);
+  // A node applies a limit from its next commit on.
+  MakeDirectories({"outside"});
   const OpenedFile file = Run(first_.CreateUnnamed(root_, GetId("p"), 0644, O_RDWR)).value();
   ASSERT_OK(Run(Append(first_, file.handle, MakeData(6))));
   EXPECT_EQ(RunForErrno(Append(first_, file.handle, MakeData(6))), EDQUOT);

@@ -10,15 +10,16 @@ class ProjectMembershipTest : public ProjectFixture {
     ProjectFixture::SetUp();
     MakeProjects({"p", "other", "scratch"});
     MakeDirectories({"p/d", "p/d/e"});
-    WriteFile("p/d/e/file", "old");
+    WriteFile("p/d/e/file", old_data_);
     TakeSnapshot("p", "s");
   }
 
   void ExpectSnapshotIsIntact() {
     WaitForReclamation();
     EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"),
-              (Tree{{"d/", "directory"}, {"d/e/", "directory"}, {"d/e/file", "old"}}));
-    CheckVolume();
+              (Tree{{"d/", "directory"}, {"d/e/", "directory"}, {"d/e/file", old_data_}}));
+    // Free blocks would still hold the data.
+    EXPECT_GE(CheckVolume().orphan_block_count, kOldBlockCount);
   }
   // Also makes both nodes forget the ancestors that they know.
   void ChangeAfterCut(const std::string& path) {
@@ -27,6 +28,8 @@ class ProjectMembershipTest : public ProjectFixture {
     RemoveFile(path);
   }
 
+  static constexpr size_t kOldBlockCount = 64;
+  const std::string old_data_ = std::string(kOldBlockCount * kBlockSize, 'o');
   int cut_count_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Fencing, ProjectMembershipTest, testing::Values(false),

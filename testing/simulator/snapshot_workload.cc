@@ -2,8 +2,8 @@
 
 #include "base/coverage.h"
 #include "base/limits.h"
+#include "format/snapshot_ids.h"
 #include "node/api/projects.h"
-#include "node/api/snapshot_ids.h"
 #include "testing/simulator/trace.h"
 
 namespace diskbound {
@@ -183,7 +183,9 @@ Status CheckUsageCounters(SimulatedCluster& cluster, const CheckReport& report) 
   const bool has_link = std::ranges::count(cluster.GetHistory().operations, OperationType::kLink,
                                            &Operation::type) > 0;
   if (has_link || cluster.HasUnfinishedProjectChange() ||
-      GetBranchCount("quota.directory_transferred") + GetBranchCount("quota.change_dropped") > 0) {
+      GetBranchCount("quota.directory_transferred") + GetBranchCount("quota.change_dropped") +
+              GetBranchCount("tree_removal.detach_attempted") >
+          0) {
     return {};
   }
   if (GetBranchCount("quota.counter_marked") > 0) {

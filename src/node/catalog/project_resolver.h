@@ -41,6 +41,7 @@ class ProjectResolver {
   struct Ancestor {
     InodeId parent;
     ProjectMembership own;
+    bool is_removed_tree = false;
     // A repair leaves a directory with no permissions, and moves its files without changing them.
     bool may_be_replaced = false;
   };

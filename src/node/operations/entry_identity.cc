@@ -39,6 +39,7 @@ void SetOnlyEntry(const Session& session, const EntryName& entry, Inode& inode) 
 Task<Status> RecordAddedEntry(Session& session, const EntryName& entry, Inode& inode) {
   CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
   inode.project = project.value_or(kVolumeProject);
+  inode.has_had_links = true;
   if (inode.identifies_entry) {
     ToggleEntry(session, entry, inode);
   }

@@ -94,7 +94,27 @@ Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatis
   co_return Status();
 }
 
+Task<Status> RequestProjectRecount(Node& node, Session& session, ProjectId id) {
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
+  const ProjectEntry* const project = catalog->FindProject(id);
+  co_return project != nullptr
+      ? co_await node.recounter.RequestRecount(session, project->root, /*only_if_counted=*/true)
+      : Status();
+}
+
 }  // namespace
+
+Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory) {
+  const auto project = co_await FindChargedProject(session, directory);
+  Status status = project.map([](const auto&) {});
+  if (project && *project) {
+    status = co_await RequestProjectRecount(node, session, **project);
+  }
+  if (!status) {
+    spdlog::warn("the project of directory {} may need `project recount`: {}", directory.block,
+                 status.error().ToString());
+  }
+}
 
 uint64_t GetRootReserveSize(uint64_t capacity) {
   constexpr uint64_t kGigabyteBlockCount = 1'000'000'000 / kBlockSize;
@@ -221,14 +241,8 @@ Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {
         tree.stored_project_files, kConcurrency,
         [&](InodeId id) { return StoreFileProject(session_, id, transfer.target); });
   }
-  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node_.catalog.Read());
-  for (const ProjectId id : {transfer.source, transfer.target}) {
-    if (const ProjectEntry* const project = catalog->FindProject(id)) {
-      CO_RETURN_IF_ERROR(co_await node_.recounter.RequestRecount(session_, project->root,
-                                                                 /*only_if_counted=*/true));
-    }
-  }
-  co_return Status();
+  CO_RETURN_IF_ERROR(co_await RequestProjectRecount(node_, session_, transfer.source));
+  co_return co_await RequestProjectRecount(node_, session_, transfer.target);
 }
 
 Task<> DirectoryTransfers::FinishTransfers() {

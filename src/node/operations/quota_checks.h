@@ -25,6 +25,9 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
 // Reduces `space` to the quota of the project that contains the inode `id`, if it has one.
 Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space);
 
+// Follows the removal of a whole tree from `directory`. A failure is only logged.
+Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory);
+
 // Transfers the usage of the directories that one rename moves between projects.
 class DirectoryTransfers {
  public:

@@ -97,10 +97,14 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
   UsageChanges changes = std::move(transaction.GetAllocationLog().moved_usage);
   std::set<ProjectId> entered_projects;
   for (const InodeChange& change : ListUsageChanges(transaction)) {
-    CO_RETURN_IF_ERROR(
-        co_await ChargeInode(session, change.id, change.before, /*subtracts=*/true, changes));
     CO_ASSIGN_OR_RETURN(const auto project, co_await ChargeInode(session, change.id, change.after,
                                                                  /*subtracts=*/false, changes));
+    // The recount that follows the removal of a tree omits the files that have no link outside it.
+    if (transaction.GetRemovedTree() != InodeId() && !project) {
+      continue;
+    }
+    CO_RETURN_IF_ERROR(
+        co_await ChargeInode(session, change.id, change.before, /*subtracts=*/true, changes));
     if (project && EntersDirectory(change)) {
       entered_projects.insert(*project);
     }

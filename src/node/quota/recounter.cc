@@ -24,7 +24,9 @@ Task<Status> Recounter::RequestRecount(Session& session, InodeId root, bool only
         co_return entry == *stored ? Status() : co_await editor.PutProject(std::move(entry));
       },
       Visibility::kInternal));
-  if (is_requested) {
+  if (is_requested && only_if_counted) {
+    SpawnRun(session, root);
+  } else if (is_requested) {
     co_await StartRecount(session, root);
   }
   co_return Status();

@@ -16,7 +16,7 @@ class Recounter {
       : volume_(volume), catalog_(catalog), snapshots_(snapshots) {}
 
   // Requests a recount of the project whose root is `root`, and starts it. With `only_if_counted`,
-  // does nothing for a project whose usage is not kept.
+  // does not wait, and does nothing for a project whose usage is not kept.
   Task<Status> RequestRecount(Session& session, InodeId root, bool only_if_counted);
   // Starts the recount that the project has been marked for, and waits briefly for its end.
   Task<> StartRecount(Session& session, InodeId root);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/scrub_records.h"
-#include "tools/admin/volume.h"
+#include "tools/admin/node_events.h"
 
 namespace diskbound {
 
@@ -34,6 +34,11 @@ struct NodeStatus {
   bool is_heartbeating = false;
   // Zero unless the node is heartbeating.
   NodeRates rates;
+  // How far the node's clock is ahead of this host's, to within the time between two polls. Zero
+  // unless the node is heartbeating.
+  Duration clock_skew{};
+  // Set only by StatusMonitor::Observe, once the node has stored one.
+  std::optional<NodeReport> report;
 };
 
 // The counts are as of each node's last heartbeat.
@@ -84,7 +89,8 @@ class StatusMonitor {
 
   // The first call cannot tell who is heartbeating.
   Task<Result<VolumeStatus>> Poll();
-  // Polls until every live node has heartbeated, or for two heartbeat intervals.
+  // Polls until every live node has heartbeated, or for two heartbeat intervals. Then reads each
+  // node's report.
   Task<Result<VolumeStatus>> Observe();
 
  private:
@@ -93,6 +99,7 @@ class StatusMonitor {
     Instant change_time{};
     bool has_changed = false;
     NodeRates rates;
+    Duration clock_skew{};
   };
 
   NodeStatus TrackSlot(SlotIndex index, const Slot& slot);

@@ -110,6 +110,22 @@ TEST_P(QuotaTest, NewAndDeletedProjectsChangeTheEnclosingOne) {
   ExpectExactCounters();
 }
 
+TEST_P(QuotaTest, RemovedTreeLeavesTheUsage) {
+  MakeProjects({"p"});
+  MakeDirectories({"p/d", "p/d/e"});
+  for (const char* path : {"p/kept", "p/d/file", "p/d/e/file", "p/d/e/linked"}) {
+    ASSERT_OK(TryWriteFile(second_, path, MakeData(2)));
+  }
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/d/e/linked"), GetEntry("p/d/link"))));
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/kept"), GetEntry("p/d/kept"))));
+  ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
+  EXPECT_EQ(ReadUsage("p"), std::pair(2, 1));
+  ExpectExactCounters();
+  WaitForReclamation();
+  EXPECT_EQ(ReadUsage("p"), std::pair(2, 1));
+  ExpectExactCounters();
+}
+
 TEST_P(QuotaTest, RecountIsExactBesideWriters) {
   MakeProjects({"p"});
   std::array<int, 2> codes{};

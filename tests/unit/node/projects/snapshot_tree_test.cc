@@ -1,7 +1,7 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include "node/api/snapshot_ids.h"
+#include "format/snapshot_ids.h"
 #include "support/project_fixture.h"
 
 namespace diskbound {

@@ -134,8 +134,7 @@ Task<Status> SearchCopies(Node& node, HintSearchPointer search, CatalogPointer c
 Result<SnapshotEntry> GetSnapshotById(const Catalog& catalog, InodeId root, uint64_t id) {
   const ProjectEntry* const project = catalog.FindProject(root);
   for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
-    if (project != nullptr && entry.project == project->id && entry.id == id &&
-        entry.state == SnapshotState::kComplete) {
+    if (project != nullptr && entry.project == project->id && entry.id == id && entry.IsVisible()) {
       return entry;
     }
   }

@@ -100,7 +100,7 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
     CO_ASSIGN_OR_RETURN(const auto project, co_await ChargeInode(session, change.id, change.after,
                                                                  /*subtracts=*/false, changes));
     // The recount that follows the removal of a tree omits the files that have no link outside it.
-    if (transaction.GetRemovedTree() != InodeId() && !project) {
+    if (transaction.GetRemovedTree() && !project) {
       continue;
     }
     CO_RETURN_IF_ERROR(

@@ -32,7 +32,7 @@ Task<Status> SnapshotReader::RefreshCatalog() {
     snapshots_.clear();
     for (const SnapshotEntry& entry : all.snapshots) {
       const auto project = std::ranges::find(all.projects, entry.project, &ProjectEntry::id);
-      if (entry.state == SnapshotState::kComplete && project != all.projects.end()) {
+      if (entry.IsVisible() && project != all.projects.end()) {
         snapshots_.push_back({entry, project->root});
       }
     }

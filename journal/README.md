@@ -128,6 +128,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Thin LUNs: preferred regions and trim](thin-luns.md)
 - [Fencing a paused tool](tool-fencing.md)
 - [Operator tools and unreadable sectors](tools-and-medium-errors.md)
+- [Tree removal](tree-removal.md)
 - [Listings, tree walks and gdal2tiles](tree-walks.md)
 - [Making umount wait for the node](umount-wait.md)
 - [Open files of a node that has not reported them](unreported-opens.md)
@@ -214,6 +215,8 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1526: a dead reader of 10,000 files stalled unrelated writers](bug-1526-dead-reader.md)
 - [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
 - [1529: churn mapped the whole of a thin LUN](bug-1529-churn-maps-thin-lun.md)
+- [1550: a listing of 10 million entries times out beside writers](bug-1550-large-listing.md)
+- [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
@@ -457,7 +460,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1547: overlayfs refused an upper directory on the volume](bug-1547-overlay-upper-directory.md)
 - [1548: the package omitted the known issues](bug-1548-package-omits-known-issues.md)
 - [1549: two misleading messages](bug-1549-misleading-messages.md)
-- [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1551: no expected failure on real mounts could fail CI](bug-1551-lax-expected-failures.md)
 - [Bug 1642: the mount after an ordinary crash ended processes without a stale page](bug-1642-restart-ends-mapper-without-pages.md)
 - [Bug 1661: a reset hid that the write cache had been enabled](bug-1661-reset-hides-enabled-cache.md)

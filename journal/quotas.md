@@ -39,3 +39,20 @@ sequence of a move and a deletion, so a cut follows, and such a rename takes as 
 ## Root's reserve
 
 The nodes know the free space as of the last heartbeats and commits, so 1% of a small volume would be overrun by buffered writes. Hence the floor.
+
+## Removed trees
+
+The remover frees files without a transaction on their inodes, and a recount's snapshot does not contain them. Subtracting them as they are freed would
+count them twice after a recount. So each `remove-tree` requests a recount instead, whose cost follows the project's size and not the tree's.
+
+## Measurements
+
+These come from a build without optimization on a loaded machine, so they are upper bounds: 8 mounts on the modest LUN, and a project of 320 tiles. Of each
+time, `diskbound --version` alone takes 33 to 63 ms.
+
+| command | three runs |
+| --- | --- |
+| `quota report` | 163, 65 and 61 ms |
+| `snapshot create` | 220, 159 and 156 ms |
+
+The report's target of 50 ms with 64 nodes, the speed of a recount and the cost of counting at the peak tile rate are unmeasured.

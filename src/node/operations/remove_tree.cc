@@ -1,8 +1,10 @@
 // RemoveTree.
 #include "base/concurrency.h"
+#include "base/coverage.h"
 #include "node/api/filesystem.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
+#include "node/operations/quota_checks.h"
 #include "node/operations/tree_remover.h"
 #include "node/paths/directory_change.h"
 #include "node/removal/removal_policy.h"
@@ -61,6 +63,7 @@ Task<Status> DetachEntry(Node& node, Session& session, const Credentials& caller
                       co_await PlanTreeRemoval(session.GetRunner(), caller, id));
   CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EnableTreeRemovals());
   DirectoryChange change(node.directory_keys, session);
+  CountBranch("tree_removal.detach_attempted");
   bool is_detached = false;
   const Status status = co_await change.Run([&](Transaction& transaction) -> Task<Status> {
     transaction.SetVersioning(Transaction::Versioning::kRemoval);
@@ -86,6 +89,7 @@ Task<Status> DetachEntry(Node& node, Session& session, const Credentials& caller
   ++session.GetStatistics().unlink_count;
   if (is_detached) {
     std::ignore = session.GetRemovedTrees().AddTree(id);
+    co_await RecountAfterTreeRemoval(node, session, name.directory);
   }
   co_return Status();
 }

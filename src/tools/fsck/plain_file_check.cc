@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include "base/concurrency.h"
+#include "format/usage_records.h"
 #include "tools/fsck/file_check.h"
+#include "tools/fsck/usage_check.h"
 
 namespace diskbound {
 namespace {
@@ -21,6 +23,8 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/false));
   analysis.report.used_block_count += summary.block_count;
+  analysis.project_usage[GetChargedProject(plain.directory.get(), *inode)] +=
+      GetChargedUsage(id, *inode);
   if (analysis.report.problem_count == problem_count) {
     plain.intact_block_count = 1 + summary.block_count;
   }
@@ -125,6 +129,9 @@ void PlainFileCheck::CollectFindings() {
       analysis_.AddFix(std::move(fix));
     }
     analysis_.has_new_conflict = analysis_.has_new_conflict || worker->analysis.has_new_conflict;
+    for (const auto& [project, usage] : std::exchange(worker->analysis.project_usage, {})) {
+      analysis_.project_usage[project] += usage;
+    }
     analysis_.may_free_inode |= worker->analysis.may_free_inode;
     analysis_.reader.MergeFindings(worker->analysis.reader);
   }

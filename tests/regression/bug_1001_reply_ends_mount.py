@@ -14,12 +14,8 @@ def check_node_exits(cluster, variant):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{root}/file", b"data")
     is_write = variant == "write"
-    descriptor = os.open(
-        f"{root}/file", (os.O_WRONLY if is_write else os.O_RDONLY) | os.O_DIRECT
-    )
-    cluster.inject_fault(
-        "--sectors", os.fstat(descriptor).st_ino * 8, "--latency", "500ms"
-    )
+    descriptor = os.open(f"{root}/file", (os.O_WRONLY if is_write else os.O_RDONLY) | os.O_DIRECT)
+    cluster.inject_fault("--sectors", os.fstat(descriptor).st_ino * 8, "--latency", "500ms")
     raise_on_failure(libc.umount2(os.fsencode(root), MNT_DETACH))
     buffer = bytearray(4)
     size = submit_aio(
@@ -32,8 +28,5 @@ def check_node_exits(cluster, variant):
     )
     expect_equal(size, 4, "the result of the transfer")
     node_id = cluster.node_process_ids["node"]
-    expect_true(
-        select.select([os.pidfd_open(node_id)], [], [], 60)[0],
-        "the node has not exited",
-    )
+    expect_true(select.select([os.pidfd_open(node_id)], [], [], 60)[0], "the node has not exited")
     expect_equal(cluster.wait_for_exit(node_id), 0, "the exit code")

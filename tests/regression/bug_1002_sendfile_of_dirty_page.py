@@ -31,7 +31,5 @@ def check_host_check_detects_page_cache(cluster):
     descriptor = os.open(f"{node}/file", os.O_RDONLY | os.O_CREAT)
     cluster.signal_node("node", signal.SIGSTOP)
     time.sleep(1)
-    outcome = BackgroundCall(
-        os.sendfile, os.memfd_create("copy"), descriptor, 0, 1
-    ).receive_outcome(5)
+    outcome = BackgroundCall(os.sendfile, os.memfd_create("copy"), descriptor, 0, 1).receive_outcome(5)
     expect_equal(outcome, 0 if has_sendfile_warning(cluster) else "BLOCKED", "sendfile")

@@ -39,9 +39,7 @@ def check_size_between_parts_of_write(cluster, variant):
     wait_until(lambda: is_in_append(writer.process_id), "the append has started")
     # A read raises the kernel's size until the writer has blocked on the second part's page.
     status_path = f"/proc/{writer.process_id}/status"
-    wait_until(
-        lambda: b"State:\tD" in read_file(status_path), "the writer waits for its page"
-    )
+    wait_until(lambda: b"State:\tD" in read_file(status_path), "the writer waits for its page")
     wait_until(lambda: os.pread(descriptor, 1, 3), "the first part is written")
     if variant == "lookup":
         os.open(f"{local}/log", os.O_PATH)

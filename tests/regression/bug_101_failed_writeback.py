@@ -22,11 +22,7 @@ def check_file_is_marked(cluster):
     client.run_call(mapping.unmap_pages)
     free_volume(writer)
     for root in (writer, peer):
-        expect_equal(
-            get_outcome(os.rename, f"{root}/scene.tmp", f"{root}/scene"),
-            "EIO",
-            "rename",
-        )
+        expect_equal(get_outcome(os.rename, f"{root}/scene.tmp", f"{root}/scene"), "EIO", "rename")
 
 
 @register_case()

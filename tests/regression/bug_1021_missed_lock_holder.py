@@ -27,10 +27,7 @@ def restart_node(cluster, name):
 def has_lock_waiter(shell_id):
     """Whether a child is flock(1), and has had time to send its request."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        if any(
-            read_file(f"/proc/{id_}/comm") == b"flock\n"
-            for id_ in list_descendants(shell_id)
-        ):
+        if any(read_file(f"/proc/{id_}/comm") == b"flock\n" for id_ in list_descendants(shell_id)):
             time.sleep(1)
             return True
     return False
@@ -39,15 +36,11 @@ def has_lock_waiter(shell_id):
 def run_job_across_takeover(cluster, script, end_locks=revoke_locks):
     node, peer = cluster.start_nodes("node", "peer")
     cluster.start_process("bash", "-c", script, cwd=node)
-    wait_until(
-        lambda: os.path.exists(f"{cluster.directory}/locked"), "the job has its lock"
-    )
+    wait_until(lambda: os.path.exists(f"{cluster.directory}/locked"), "the job has its lock")
     end_locks(cluster, "node")
     write_file(f"{peer}/result", b"successor")
     write_file(f"{cluster.directory}/resume", b"")
-    wait_until(
-        lambda: os.path.exists(f"{cluster.directory}/finished"), "the job has finished"
-    )
+    wait_until(lambda: os.path.exists(f"{cluster.directory}/finished"), "the job has finished")
     expect_equal(read_file(f"{peer}/result"), b"successor", "the result")
 
 
@@ -106,9 +99,7 @@ def check_other_shell_keeps_working(cluster, variant):
     )
     holder.run_call(fcntl.flock, descriptor, fcntl.LOCK_EX)
     write_file(f"{cluster.directory}/started", b"")
-    wait_until(
-        lambda: os.path.exists(f"{cluster.directory}/locked"), "the shell has continued"
-    )
+    wait_until(lambda: os.path.exists(f"{cluster.directory}/locked"), "the shell has continued")
     wait_until(lambda: variant == "logger" or has_lock_waiter(shell_id), "flock waits")
     revoke_locks(cluster, "node")
     write_file(f"{cluster.directory}/resume", b"")

@@ -22,6 +22,4 @@ def check_reader_keeps_working(cluster, variant):
     revoke_locks(cluster, "node")
     if variant == "after_loss":
         reader.run_call(open_in_exiting_thread, f"{node}/log")
-    expect_equal(
-        reader.get_outcome(os.mkdir, f"{node}/output"), "ok", "the reader's mkdir"
-    )
+    expect_equal(reader.get_outcome(os.mkdir, f"{node}/output"), "ok", "the reader's mkdir")

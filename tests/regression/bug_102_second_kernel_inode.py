@@ -54,17 +54,11 @@ def check_mappings_share_pages(cluster, variant):
 @register_case("connect", "sendto")
 def check_renamed_socket_is_reachable(cluster, variant):
     start_in_mount(cluster)
-    server, client = (
-        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2)
-    )
+    server, client = (socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) for _ in range(2))
     server.bind("old")
     thread = ThreadPoolExecutor(1)
     thread.submit(send_only_lookup, "old").result()
     os.rename("old", "new")
-    call = (
-        (client.connect, "new")
-        if variant == "connect"
-        else (client.sendto, b"x", "new")
-    )
+    call = (client.connect, "new") if variant == "connect" else (client.sendto, b"x", "new")
     expected = "ok" if variant == "connect" else 1
     expect_equal(thread.submit(get_outcome, *call).result(), expected, variant)

@@ -14,9 +14,7 @@ COMMANDS = {
 
 
 def store_into_hole(cluster):
-    (node,) = cluster.start_nodes(
-        "node", mount_options="read_leases=on", lease_seconds=20
-    )
+    (node,) = cluster.start_nodes("node", mount_options="read_leases=on", lease_seconds=20)
     descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_CREAT)
     os.ftruncate(descriptor, len(CONTENTS))
     Mapping(descriptor, len(CONTENTS)).store_bytes(MIB, CONTENTS[MIB:])
@@ -27,9 +25,7 @@ def store_into_hole(cluster):
 def check_copy_has_stores(cluster, variant):
     store_into_hole(cluster)
     result = cluster.run_command("sh", "-c", COMMANDS[variant], cwd=cluster.directory)
-    expect_equal(
-        (result.returncode, result.stderr), (0, ""), "the exit code and the messages"
-    )
+    expect_equal((result.returncode, result.stderr), (0, ""), "the exit code and the messages")
     expect_true(read_file(f"{cluster.directory}/copy") == CONTENTS, "the copy differs")
 
 

@@ -27,21 +27,13 @@ def check_only_holder_is_refused(cluster, variant):
         cluster.mount_node("node")
 
     paths = (f"{root}/stale", f"{root}/catalog")
-    expect_equal(
-        former_holder.get_outcome(write_file, paths[1], b"newer"), "ok", "a bystander"
-    )
+    expect_equal(former_holder.get_outcome(write_file, paths[1], b"newer"), "ok", "a bystander")
     expect_equal(holder.get_outcome(os.rename, *paths), "EIO", "the holder's rename")
     mapping = holder.run_call(Mapping, holder.run_call(os.open, paths[1], os.O_RDWR))
-    expect_equal(
-        holder.get_outcome(store_and_sync, mapping, b"stale"),
-        "EIO",
-        "the holder's msync",
-    )
+    expect_equal(holder.get_outcome(store_and_sync, mapping, b"stale"), "EIO", "the holder's msync")
     expect_equal(get_outcome(read_file, paths[1]), b"newer", "the catalog")
     holder.get_outcome(os.close, lock)
-    expect_equal(
-        holder.get_outcome(os.rename, *paths), "ok", "a rename after the close"
-    )
+    expect_equal(holder.get_outcome(os.rename, *paths), "ok", "a rename after the close")
 
 
 @register_case("SIGKILL", "SIGTERM")
@@ -54,15 +46,7 @@ def check_restart_under_another_name(cluster, variant):
     cluster.wait_for_takeover("node")
     root = cluster.mount_node("renamed")
 
-    expect_equal(
-        holder.get_outcome(os.mkdir, f"{root}/stale"), "EIO", "the holder's mkdir"
-    )
-    expect_equal(
-        peer_holder.get_outcome(os.mkdir, f"{root}/other"),
-        "ok",
-        "an intact lock's mkdir",
-    )
+    expect_equal(holder.get_outcome(os.mkdir, f"{root}/stale"), "EIO", "the holder's mkdir")
+    expect_equal(peer_holder.get_outcome(os.mkdir, f"{root}/other"), "ok", "an intact lock's mkdir")
     holder.get_outcome(os.close, lock)
-    expect_equal(
-        holder.get_outcome(os.mkdir, f"{root}/stale"), "ok", "a mkdir after the close"
-    )
+    expect_equal(holder.get_outcome(os.mkdir, f"{root}/stale"), "ok", "a mkdir after the close")

@@ -34,6 +34,4 @@ def check_holder_is_refused(cluster):
     client.run_call(map_and_lock_file, f"{node}/file")
     revoke_locks(cluster, "node")
     client.run_call(close_duplicate)
-    expect_equal(
-        client.get_outcome(os.mkdir, f"{node}/output"), "EIO", "the holder's mkdir"
-    )
+    expect_equal(client.get_outcome(os.mkdir, f"{node}/output"), "EIO", "the holder's mkdir")

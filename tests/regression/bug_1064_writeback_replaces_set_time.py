@@ -27,9 +27,7 @@ def expect_time_after_writeback(cluster, has_write_lease):
         mapping[:3] = b"new"
         set_times(descriptor)
     os.close(descriptor)
-    expect_equal(
-        os.stat(f"{node}/file").st_mtime, TIME_SECONDS, "the modification time"
-    )
+    expect_equal(os.stat(f"{node}/file").st_mtime, TIME_SECONDS, "the modification time")
 
 
 @register_case()
@@ -51,17 +49,12 @@ def check_only_later_store_changes_time(cluster):
     mapping.store_bytes(0, b"one")
     set_times(f"{node}/file")
     expect_equal(read_file(f"{peer}/file"), b"one", "the contents")
-    expect_equal(
-        os.stat(f"{peer}/file").st_mtime, TIME_SECONDS, "the modification time"
-    )
+    expect_equal(os.stat(f"{peer}/file").st_mtime, TIME_SECONDS, "the modification time")
     mapping.store_bytes(0, b"two")
     set_times(f"{node}/file")
     mapping.store_bytes(0, b"six")
     expect_equal(read_file(f"{peer}/file"), b"six", "the contents")
-    expect_true(
-        os.stat(f"{peer}/file").st_mtime > TIME_SECONDS,
-        "the time misses the last store",
-    )
+    expect_true(os.stat(f"{peer}/file").st_mtime > TIME_SECONDS, "the time misses the last store")
 
 
 @register_case()

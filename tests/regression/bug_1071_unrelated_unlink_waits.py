@@ -33,9 +33,7 @@ def check_same_name_in_other_directory(cluster):
             os.unlink(f"{parent}/source", dir_fd=start_descriptor)
             os.rename("other", f"{parent}/source")
             os.unlink(f"{parent}/source")
-    expect_true(
-        "live" in cluster.list_slot_states("peer"), "a call waited for the takeover"
-    )
+    expect_true("live" in cluster.list_slot_states("peer"), "a call waited for the takeover")
 
 
 @register_case("bare_name", "descriptor", "symbolic_link", "parent")
@@ -43,9 +41,7 @@ def check_blocked_name_leaves_directory_usable(cluster, variant):
     directory = block_write(cluster)
     os.chdir("/" if variant == "descriptor" else directory)
     descriptor = os.open(directory, os.O_PATH) if variant == "descriptor" else None
-    path = {"symbolic_link": "self/source", "parent": "directory/../source"}.get(
-        variant, "source"
-    )
+    path = {"symbolic_link": "self/source", "parent": "directory/../source"}.get(variant, "source")
     BackgroundCall(lambda: os.unlink(path, dir_fd=descriptor))
     time.sleep(1)
     expect_create_before_takeover(cluster, directory)

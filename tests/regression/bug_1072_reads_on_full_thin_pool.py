@@ -34,13 +34,9 @@ def check_read_on_writers_node(cluster, variant):
     descriptor = append_to_full_pool(cluster, node, synced_data, "--kind", "write")
     reader = os.open(f"{node}/log", os.O_RDONLY)
     outcome = get_outcome(os.pread, reader, len(contents) + 1, 0)
-    expect_equal(
-        outcome if isinstance(outcome, str) else outcome == contents, True, "one read"
-    )
+    expect_equal(outcome if isinstance(outcome, str) else outcome == contents, True, "one read")
     outcome = get_outcome(read_through_page_cache, reader)
-    expect_equal(
-        outcome if isinstance(outcome, str) else outcome == contents, True, "sendfile"
-    )
+    expect_equal(outcome if isinstance(outcome, str) else outcome == contents, True, "sendfile")
     cluster.clear_faults()
     expect_equal(get_outcome(os.fsync, descriptor), "ok", "fsync")
     expect_equal(read_file(f"{node}/log") == contents, True, "the contents are intact")
@@ -78,21 +74,11 @@ def check_later_write_is_refused_and_blocks_no_peer(cluster):
     write_file(f"{writer}/other", SYNCED_DATA)
     other = os.open(f"{writer}/other", os.O_WRONLY | os.O_APPEND)
     append_to_full_pool(cluster, writer, SYNCED_DATA, "--kind", "write")
-    expect_equal(
-        get_outcome(os.write, other, UNSYNCED_DATA), "ENOSPC", "a write without space"
-    )
-    expect_equal(
-        get_outcome(read_file, f"{peer}/other"), SYNCED_DATA, "the peer's read"
-    )
+    expect_equal(get_outcome(os.write, other, UNSYNCED_DATA), "ENOSPC", "a write without space")
+    expect_equal(get_outcome(read_file, f"{peer}/other"), SYNCED_DATA, "the peer's read")
     cluster.clear_faults()
-    expect_equal(
-        get_outcome(os.write, other, UNSYNCED_DATA),
-        len(UNSYNCED_DATA),
-        "the next write",
-    )
-    expect_equal(
-        read_file(f"{peer}/other"), SYNCED_DATA + UNSYNCED_DATA, "the contents"
-    )
+    expect_equal(get_outcome(os.write, other, UNSYNCED_DATA), len(UNSYNCED_DATA), "the next write")
+    expect_equal(read_file(f"{peer}/other"), SYNCED_DATA + UNSYNCED_DATA, "the contents")
 
 
 @register_case(wrong_result="the size: 'ETIMEDOUT',")

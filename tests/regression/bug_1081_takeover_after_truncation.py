@@ -19,6 +19,4 @@ def check_truncated_file_stays_usable(cluster):
     os.close(os.dup(descriptor))
     revoke_locks(cluster, "node")
     expect_equal(get_outcome(os.pread, descriptor, 1, 0), b"\0", "pread")
-    expect_equal(
-        get_outcome(os.rename, f"{node}/file", f"{node}/published"), "ok", "rename"
-    )
+    expect_equal(get_outcome(os.rename, f"{node}/file", f"{node}/published"), "ok", "rename")

@@ -21,12 +21,7 @@ def check_write_keeps_offset(cluster, variant):
         def append_record(_event_descriptor, target=target):
             os.pwritev(target, [b"BB"], 0, os.RWF_APPEND)
 
-        assert (
-            write_data(submit_aio, descriptor, b"AA", 0, on_submission=append_record)
-            == 2
-        )
+        assert write_data(submit_aio, descriptor, b"AA", 0, on_submission=append_record) == 2
         os.close(descriptor)
         expected = b"AA..BB" if variant == "same_file" else b"AA.."
-        expect_equal(
-            read_file(f"{peer}/{index}"), expected, f"the contents of file {index}"
-        )
+        expect_equal(read_file(f"{peer}/{index}"), expected, f"the contents of file {index}")

@@ -35,16 +35,12 @@ def check_read_survives_second_mmap(cluster, variant):
     expect_equal(call.receive_outcome(), SIZE, "the result of the read")
     cluster.clear_faults()
     mapping.sync_pages()
-    expect_equal(
-        read_file(f"{peer}/target").count(b"x"), SIZE, "the number of stored bytes"
-    )
+    expect_equal(read_file(f"{peer}/target").count(b"x"), SIZE, "the number of stored bytes")
 
 
 def expect_unrelated_read_succeeds(variant, source, concurrent_call):
     buffer = mmap.mmap(-1, SIZE)
-    call = BackgroundCall(
-        SUBMITTERS[variant], False, source, get_address(buffer), SIZE, 0
-    )
+    call = BackgroundCall(SUBMITTERS[variant], False, source, get_address(buffer), SIZE, 0)
     time.sleep(0.15)
     concurrent_call()
     expect_equal(call.receive_outcome(), SIZE, "the result of the read")
@@ -56,9 +52,7 @@ def check_msync_fails_no_unrelated_read(cluster, variant):
     expect_unrelated_read_succeeds(variant, source, mapping.sync_pages)
 
 
-@register_case(
-    "aio", wrong_result="the result of the read: 'EINTR',", is_intermittent=True
-)
+@register_case("aio", wrong_result="the result of the read: 'EINTR',", is_intermittent=True)
 def check_second_mmap_fails_no_unrelated_read(cluster, variant):
     source, target, _, _ = prepare_slow_read(cluster, variant)
     expect_unrelated_read_succeeds(variant, source, lambda: Mapping(target, SIZE))

@@ -43,14 +43,8 @@ def check_orphaned_holder(cluster, variant):
     root, peer, client, mapping = start_mapper(cluster)
     control_directory = pathlib.Path(cluster.directory)
     lock_path = f"{root}/lock"
-    lock = (
-        client.run_call(open_locked_file, lock_path)
-        if variant == "inherited_lock"
-        else None
-    )
-    client.run_call(
-        start_orphaned_holder, mapping, None if lock else lock_path, control_directory
-    )
+    lock = client.run_call(open_locked_file, lock_path) if variant == "inherited_lock" else None
+    client.run_call(start_orphaned_holder, mapping, None if lock else lock_path, control_directory)
     wait_until((control_directory / "ready").exists, "the orphan has the lock")
     revoke_locks(cluster, "node")
     write_file(f"{peer}/catalog", b"newer", "r+b")

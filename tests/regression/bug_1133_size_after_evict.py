@@ -28,10 +28,7 @@ def check_size_after_evict(cluster, variant):
     cluster.clear_faults()
     cluster.signal_node("reader", signal.SIGCONT)
     call.receive_outcome()
-    expect_true(
-        outcome != 0,
-        "sendfile reports the end of the file before a peer's synced append",
-    )
+    expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")
 
 
 @register_case()
@@ -40,9 +37,7 @@ def check_open_on_full_thin_pool(cluster):
     require_direct_sendfile(cluster)
     write_file(f"{writer}/file", b"old")
     # The slot table, which precedes these sectors, still accepts heartbeats.
-    cluster.inject_fault(
-        "--no-space", "--initiator", "reader", "--sectors", "600-4000000"
-    )
+    cluster.inject_fault("--no-space", "--initiator", "reader", "--sectors", "600-4000000")
     descriptor = os.open(f"{reader}/file", os.O_RDONLY)
     cluster.signal_node("reader", signal.SIGSTOP)
     cluster.clear_faults()
@@ -52,7 +47,4 @@ def check_open_on_full_thin_pool(cluster):
     outcome = call.receive_outcome(1)
     cluster.signal_node("reader", signal.SIGCONT)
     call.receive_outcome()
-    expect_true(
-        outcome != 0,
-        "sendfile reports the end of the file before a peer's synced append",
-    )
+    expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")

@@ -47,9 +47,7 @@ def check_stop_after_writeback(cluster, variant):
     expect_equal(cluster.stop_node("writer"), 0, "the exit code")
     path = f"{peer}/mosaic" if action == "rename" else f"{peer}/mosaic.tmp"
     expect_equal(read_file(path), b"x" * SIZE, "the contents")
-    expect_equal(
-        get_outcome(os.rename, path, f"{peer}/archived"), "ok", "the peer's rename"
-    )
+    expect_equal(get_outcome(os.rename, path, f"{peer}/archived"), "ok", "the peer's rename")
 
 
 @register_case()
@@ -64,8 +62,6 @@ def check_stop_during_page_read(cluster):
         client.start_call(load_repeatedly, f"{reader}/scene")
         time.sleep(0.5)
         expect_equal(cluster.stop_node("reader"), 0, "the exit code")
-        outcome = get_outcome(
-            os.link, f"{peer}/scene", f"{peer}/link{client.process_id}"
-        )
+        outcome = get_outcome(os.link, f"{peer}/scene", f"{peer}/link{client.process_id}")
         expect_equal(outcome, "ok", "the peer's link")
         cluster.mount_node("reader")

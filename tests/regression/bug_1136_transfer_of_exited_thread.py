@@ -27,14 +27,9 @@ def transfer_from_exiting_thread(descriptor, is_write):
     fields = (int(is_write), 0, descriptor, ctypes.addressof(buffer), 5)
     control_block = ctypes.create_string_buffer(struct.pack("=16xHhIQQ24x", *fields))
     pointer = ctypes.c_void_p(ctypes.addressof(control_block))
-    submission = BackgroundCall(
-        invoke_syscall, "io_submit", context, 1, ctypes.byref(pointer)
-    )
+    submission = BackgroundCall(invoke_syscall, "io_submit", context, 1, ctypes.byref(pointer))
     assert submission.receive_outcome() == 1
-    wait_until(
-        lambda: not os.path.exists(f"/proc/{submission.native_id}"),
-        "the thread has exited",
-    )
+    wait_until(lambda: not os.path.exists(f"/proc/{submission.native_id}"), "the thread has exited")
     write_file("submitted", b"")
     event = ctypes.create_string_buffer(32)
     invoke_syscall("io_getevents", context, 1, 1, event, None)
@@ -77,11 +72,7 @@ def check_write_in_flight_at_takeover(cluster, variant):
     write_file(f"{peer}/data", b"newer", "r+b")
     cluster.resume_until_rejoin("node")
     expected = (0, b"stale") if variant == "other_process" else (errno.EIO, b"newer")
-    expect_equal(
-        (writer.receive_outcome(), read_file(f"{peer}/data")),
-        expected,
-        "errno and data",
-    )
+    expect_equal((writer.receive_outcome(), read_file(f"{peer}/data")), expected, "errno and data")
 
 
 @register_case()

@@ -23,15 +23,11 @@ def check_exited_threads(cluster):
     root, peer = cluster.start_nodes("node", "peer")
     holder, writer = cluster.start_client(), cluster.start_client()
     holder.run_call(call_in_thread, open_locked_file, f"{root}/lock")
-    mappings = {
-        "earlier": writer.run_call(call_in_thread, map_new_file, f"{root}/earlier")
-    }
+    mappings = {"earlier": writer.run_call(call_in_thread, map_new_file, f"{root}/earlier")}
     revoke_locks(cluster, "node")
     mappings["later"] = writer.run_call(map_new_file, f"{root}/later")
     for name, mapping in mappings.items():
-        expect_equal(
-            writer.get_outcome(store_and_sync, mapping, b"x"), "ok", f"msync of {name}"
-        )
+        expect_equal(writer.get_outcome(store_and_sync, mapping, b"x"), "ok", f"msync of {name}")
         expect_equal(read_file(f"{peer}/{name}")[:1], b"x", name)
 
 

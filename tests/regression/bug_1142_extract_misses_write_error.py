@@ -33,9 +33,7 @@ def check_error_seen_by_other_syncfs(cluster):
     extract = cluster.start_process(
         cluster.binary, "extract", cluster.device, f"{output}/copy", log_name="extract"
     )
-    wait_until(
-        lambda: os.path.exists(f"{output}/copy/files/first"), "the first file is copied"
-    )
+    wait_until(lambda: os.path.exists(f"{output}/copy/files/first"), "the first file is copied")
     assert cluster.run_command("sync", "--file-system", output).returncode != 0
     cluster.run_command("mount", "-o", "remount,size=100M", pool).check_returncode()
     cluster.clear_faults()

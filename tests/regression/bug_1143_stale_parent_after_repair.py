@@ -24,15 +24,11 @@ def check_scrub_lists_the_subdirectory(cluster):
     assert repair_listed_paths(cluster, root) == ["/tiles"]
     cluster.clear_faults()
     (name,) = os.listdir(f"{root}/lost+found")
-    cluster.run_command(
-        cluster.binary, "repair", f"{root}/lost+found/{name}"
-    ).check_returncode()
+    cluster.run_command(cluster.binary, "repair", f"{root}/lost+found/{name}").check_returncode()
     os.rmdir(f"{root}/lost+found/{name}")
 
     expect_equal(repair_listed_paths(cluster, root), ["/tiles/7"], "the listed paths")
     expect_equal(read_file(f"{peer}/tiles/7/../index"), b"index", "the parent's file")
     os.rename(f"{peer}/product", f"{peer}/tiles/7/product")
     cluster.stop_nodes()
-    expect_equal(
-        cluster.run_tool("fsck", check=False).returncode, 0, "the exit code of fsck"
-    )
+    expect_equal(cluster.run_tool("fsck", check=False).returncode, 0, "the exit code of fsck")

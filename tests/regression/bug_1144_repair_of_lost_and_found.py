@@ -15,12 +15,8 @@ def check_salvaged_files_stay_readable(cluster):
     expected = {f"{index}-tile.png": b"%d" % index for index in range(50)}
     for name, contents in expected.items():
         write_file(f"{directory}/{name}", contents)
-    cluster.inject_fault(
-        "--fail", "--sectors", get_inode_sector(directory) + DIRECTORY_STATE_INDEX
-    )
+    cluster.inject_fault("--fail", "--sectors", get_inode_sector(directory) + DIRECTORY_STATE_INDEX)
     result = cluster.run_command(cluster.binary, "repair", directory)
-    expect_equal(
-        (result.returncode, result.stderr), (0, ""), "the result of the repair"
-    )
+    expect_equal((result.returncode, result.stderr), (0, ""), "the result of the repair")
     actual = {name: read_file(f"{directory}/{name}") for name in os.listdir(directory)}
     expect_equal(actual, expected, "the files")

@@ -49,6 +49,4 @@ def check_no_part_follows_failed_part(cluster):
     os.unlink(f"{root}/spare")
     assert append_record(f"{root}/log") == "ENOSPC"
     contents = read_file(f"{root}/log")
-    expect_true(
-        RECORD.startswith(contents), f"the file has the parts {contents[::MIB]}"
-    )
+    expect_true(RECORD.startswith(contents), f"the file has the parts {contents[::MIB]}")

@@ -23,10 +23,7 @@ PUNCH_HOLE_AND_KEEP_SIZE = 3
 def fill_volume(directory):
     for size in (1 << 20, 4096, 0):
         index = 0
-        while (
-            get_outcome(write_file, f"{directory}/fill-{size}-{index}", bytes(size))
-            == "ok"
-        ):
+        while get_outcome(write_file, f"{directory}/fill-{size}-{index}", bytes(size)) == "ok":
             index += 1
 
 
@@ -41,14 +38,8 @@ def write_extents(path, extent_count):
 def punch_hole(path, offset, length):
     """Returns the errno."""
     with open(path, "r+b") as file:
-        arguments = (
-            PUNCH_HOLE_AND_KEEP_SIZE,
-            ctypes.c_long(offset),
-            ctypes.c_long(length),
-        )
-        return (
-            ctypes.get_errno() if libc.fallocate(file.fileno(), *arguments) != 0 else 0
-        )
+        arguments = (PUNCH_HOLE_AND_KEEP_SIZE, ctypes.c_long(offset), ctypes.c_long(length))
+        return ctypes.get_errno() if libc.fallocate(file.fileno(), *arguments) != 0 else 0
 
 
 def start_node(cluster):
@@ -70,10 +61,7 @@ def check_truncation_on_full_volume(cluster, variant):
     failures = []
 
     def shorten_file(path):
-        if (
-            not failures
-            and (outcome := get_outcome(os.truncate, path, size - 1)) != "ok"
-        ):
+        if not failures and (outcome := get_outcome(os.truncate, path, size - 1)) != "ok":
             failures.append(f"{os.path.basename(path)}: {outcome}")
 
     with ThreadPoolExecutor(8 if variant == "concurrent" else 1) as executor:
@@ -106,9 +94,7 @@ def check_truncation_keeps_every_tree_intact(cluster):
     for path, data in contents.items():
         for size in (len(data) - 1, len(data) - 2, len(data)):
             os.truncate(path, size)
-        expect_true(
-            read_file(path) == data[:-2] + bytes(2), f"{path} has wrong contents"
-        )
+        expect_true(read_file(path) == data[:-2] + bytes(2), f"{path} has wrong contents")
     cluster.stop_node("node")
     cluster.run_tool("fsck", "--verify-data")
 
@@ -125,12 +111,8 @@ def check_punches_keep_reserve(cluster):
     refused_path = None
     for path in [] if cluster.is_control else paths[:-1]:
         if error := punch_hole(path, 0, 1):
-            expect_equal(
-                error, errno.ENOSPC, "the error of a punch that needs a tree node"
-            )
-            expect_true(
-                read_file(path) == contents, "a refused punch changed the contents"
-            )
+            expect_equal(error, errno.ENOSPC, "the error of a punch that needs a tree node")
+            expect_true(read_file(path) == contents, "a refused punch changed the contents")
             refused_path = path
             break
     descriptor = os.open(paths[-1], os.O_RDWR)
@@ -140,17 +122,11 @@ def check_punches_keep_reserve(cluster):
     ]
     expect_equal(outcomes, ["ok", "ok"], "flock and ftruncate")
     os.close(descriptor)
-    expect_equal(
-        punch_hole(f"{node}/large", 5000, 1), 0, "a punch that needs no tree node"
-    )
+    expect_equal(punch_hole(f"{node}/large", 5000, 1), 0, "a punch that needs no tree node")
     expect_equal(punch_hole(paths[-2], 1, 8191), 0, "a punch that frees a block")
     os.unlink(f"{node}/fill-{1 << 20}-0")
     if refused_path:
-        expect_equal(
-            punch_hole(refused_path, 0, 1), 0, "the punch after space was freed"
-        )
-        expect_true(
-            read_file(refused_path) == bytes(1) + contents[1:], "wrong contents"
-        )
+        expect_equal(punch_hole(refused_path, 0, 1), 0, "the punch after space was freed")
+        expect_true(read_file(refused_path) == bytes(1) + contents[1:], "wrong contents")
     cluster.stop_node("node")
     cluster.run_tool("fsck", "--verify-data")

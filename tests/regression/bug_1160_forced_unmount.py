@@ -11,9 +11,7 @@ from system_calls import Mapping, libc
 
 def abort_connection(mount_point):
     mnt_force = 1
-    assert libc.umount2(os.fsencode(mount_point), mnt_force) != 0, (
-        "the mount is not busy"
-    )
+    assert libc.umount2(os.fsencode(mount_point), mnt_force) != 0, "the mount is not busy"
 
 
 def map_file(cluster, path):
@@ -41,9 +39,7 @@ def check_mapping(cluster, variant):
     if variant == "paused":
         cluster.wait_for_takeover("node")
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(
-        client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load"
-    )
+    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
 
 
 @register_case()
@@ -79,9 +75,7 @@ def check_end_of_file(cluster):
     abort_connection(node)
     write_file(f"{peer}/file", b"new", "ab")
     outcome = get_outcome(os.sendfile, os.memfd_create("copy"), descriptor, 3, 3)
-    expect_true(
-        outcome != 0, "sendfile reports the end of the file before a synced append"
-    )
+    expect_true(outcome != 0, "sendfile reports the end of the file before a synced append")
 
 
 @register_case()

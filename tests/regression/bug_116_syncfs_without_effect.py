@@ -47,9 +47,7 @@ def check_syncfs(cluster, variant):
 def check_flush_of_loop_device(cluster, variant):
     (peer,) = cluster.start_nodes("peer", lease_seconds=10)
     writer = cluster.mount_node("writer", prefix=["setarch", "--uname-2.6"])
-    expect_durable_after_sync(
-        cluster, peer, f"{writer}/file", variant, flush_loop_device
-    )
+    expect_durable_after_sync(cluster, peer, f"{writer}/file", variant, flush_loop_device)
 
 
 @register_case("umount", "sigterm")
@@ -61,9 +59,7 @@ def check_stop_with_sync_trigger(cluster, variant):
         cluster.run_command("umount", writer).check_returncode()
     else:
         cluster.signal_node("writer", signal.SIGTERM)
-    expect_equal(
-        cluster.wait_for_exit(cluster.node_process_ids["writer"]), 0, "the exit code"
-    )
+    expect_equal(cluster.wait_for_exit(cluster.node_process_ids["writer"]), 0, "the exit code")
     expect_equal(cluster.list_slot_states("writer"), [], "the node's slots")
     expect_equal(read_file(f"{peer}/file"), b"data", "the contents")
 
@@ -72,9 +68,7 @@ def check_without_loop_device(cluster, variant):
     """The mount has the type fuse.diskbound, like one without root."""
     (peer,) = cluster.start_nodes("peer", lease_seconds=10)
     script = 'mount --bind /dev/null /dev/loop-control && exec "$@"'
-    writer = cluster.mount_node(
-        "writer", prefix=["unshare", "--mount", "sh", "-c", script, "sh"]
-    )
+    writer = cluster.mount_node("writer", prefix=["unshare", "--mount", "sh", "-c", script, "sh"])
     path = f"/proc/{cluster.node_process_ids['writer']}/root{writer}/file"
     cluster.inject_fault("--initiator", "writer", "--latency", "50ms")
     expect_durable_after_sync(cluster, peer, path, variant, call_syncfs)
@@ -86,8 +80,7 @@ def check_write_without_loop_device(cluster):
 
 
 @register_case(
-    wrong_result=r"the contents after the crash: b'(\.{6}|first )',",
-    is_intermittent=True,
+    wrong_result=r"the contents after the crash: b'(\.{6}|first )',", is_intermittent=True
 )
 def check_store_without_loop_device(cluster):
     check_without_loop_device(cluster, "store")

@@ -25,9 +25,7 @@ def check_loss_is_reported_once(cluster, variant):
     if variant == "after_other_report":
         exit_codes = []
         for _ in range(2):
-            exit_codes.append(
-                cluster.run_command("sync", "--file-system", root).returncode
-            )
+            exit_codes.append(cluster.run_command("sync", "--file-system", root).returncode)
             time.sleep(0.1)
         expect_equal(exit_codes, [1, 0], "the exit codes of two new processes")
     if variant != "during_loss":

@@ -44,13 +44,8 @@ def check_sigterm_keeps_completed_stores(cluster):
     expect_equal(client.receive_outcome(), "SIGBUS", "the end of the client")
     completed_value = read_counter(progress_path)
     values = [read_counter(f"{peer}/{index}") for index in range(4)]
-    expect_true(
-        min(values) >= completed_value,
-        f"counters {values} after {completed_value} rounds",
-    )
-    expect_equal(
-        get_outcome(os.rename, f"{peer}/0", f"{peer}/published"), "ok", "rename"
-    )
+    expect_true(min(values) >= completed_value, f"counters {values} after {completed_value} rounds")
+    expect_equal(get_outcome(os.rename, f"{peer}/0", f"{peer}/published"), "ok", "rename")
 
 
 @register_case("forced_unmount", "killed_helper")
@@ -66,8 +61,4 @@ def check_stop_without_writeback_marks_file(cluster, variant):
         os.kill(list_descendants(node_process_id)[0], signal.SIGKILL)
     cluster.wait_for_exit(node_process_id)
     if not read_file(f"{peer}/scene.tmp").startswith(b"stored"):
-        expect_equal(
-            get_outcome(os.rename, f"{peer}/scene.tmp", f"{peer}/scene"),
-            "EIO",
-            "rename",
-        )
+        expect_equal(get_outcome(os.rename, f"{peer}/scene.tmp", f"{peer}/scene"), "EIO", "rename")

@@ -30,13 +30,8 @@ def check_intact_files_are_salvaged(cluster, variant):
     # The superblock's second copy precedes the data area.
     data_sector = image.rindex(image[:SECTOR_SIZE]) // SECTOR_SIZE + 1
     end_sector = data_sector + REGION_SECTOR_COUNT * (variant == "second_region") + 1
-    group_sectors = range(
-        data_sector, LUN_SIZE_MIB * 10**6 // SECTOR_SIZE, REGION_SECTOR_COUNT
-    )
-    separate_sectors = {
-        "separate_overwrites": group_sectors[:1],
-        "last_regions": group_sectors[2:],
-    }
+    group_sectors = range(data_sector, LUN_SIZE_MIB * 10**6 // SECTOR_SIZE, REGION_SECTOR_COUNT)
+    separate_sectors = {"separate_overwrites": group_sectors[:1], "last_regions": group_sectors[2:]}
     for sector in separate_sectors.get(variant, []):
         lun.zero_sectors(sector)
         # The first overwrite spares the second copy.

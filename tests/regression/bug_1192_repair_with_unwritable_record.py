@@ -27,12 +27,8 @@ def check_files_stay_readable(cluster, variant):
 
     def run_repair(expected_exit_code):
         result = cluster.run_command(cluster.binary, "repair", directory)
-        expect_equal(
-            result.returncode, expected_exit_code, "the exit code of the repair"
-        )
-        expect_equal(
-            {get_outcome(read_file, path) for path in paths}, {b"data"}, "the files"
-        )
+        expect_equal(result.returncode, expected_exit_code, "the exit code of the repair")
+        expect_equal({get_outcome(read_file, path) for path in paths}, {b"data"}, "the files")
 
     inode_sector = get_inode_sector(directory)
     root_bucket = lun.read_record_body(inode_sector + ROOT_BUCKET_INDEX)
@@ -45,9 +41,7 @@ def check_files_stay_readable(cluster, variant):
     }[variant]
     cluster.inject_fault("--fail", "--kind", "caw", "--sectors", unwritable_sector)
     for expected_exit_code in (1, 0):
-        cluster.inject_fault(
-            "--fail", "--sectors", inode_sector + DIRECTORY_STATE_INDEX
-        )
+        cluster.inject_fault("--fail", "--sectors", inode_sector + DIRECTORY_STATE_INDEX)
         run_repair(expected_exit_code)
         cluster.clear_faults()
 

@@ -40,9 +40,7 @@ def expect_stores_survive(cluster, chunk_count, *fault_arguments):
 
 @register_case("all_chunks_refused", "some_chunks_written")
 def check_stores_survive(cluster, variant):
-    expect_stores_survive(
-        cluster, 8, "--skip", 4 if variant == "some_chunks_written" else 0
-    )
+    expect_stores_survive(cluster, 8, "--skip", 4 if variant == "some_chunks_written" else 0)
 
 
 @register_case(wrong_result="msync without space: 'EIO',")

@@ -24,9 +24,7 @@ def check_appends_during_deferred_shrink(cluster):
         *["--sectors", os.fstat(appender).st_ino * 8],
     )
     os.ftruncate(appender, len(RECORD))
-    wait_until(
-        lambda: cluster.get_json("fault")["held"], "the shrink requests the write lock"
-    )
+    wait_until(lambda: cluster.get_json("fault")["held"], "the shrink requests the write lock")
     durations = []
     for _ in range(APPEND_COUNT):
         start_time = time.monotonic()
@@ -34,12 +32,7 @@ def check_appends_during_deferred_shrink(cluster):
         durations.append(time.monotonic() - start_time)
     cluster.clear_faults()
     cluster.inject_fault("--release")
-    expect_true(
-        min(durations) < MAX_PIN_DELAY,
-        f"each append waited for the shrink: {durations}",
-    )
+    expect_true(min(durations) < MAX_PIN_DELAY, f"each append waited for the shrink: {durations}")
     os.write(log, RECORD)
     size = (APPEND_COUNT + 2) * len(RECORD)
-    expect_equal(
-        os.lseek(log, 0, os.SEEK_CUR), size, "the position after the last append"
-    )
+    expect_equal(os.lseek(log, 0, os.SEEK_CUR), size, "the position after the last append")

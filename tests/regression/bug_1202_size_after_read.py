@@ -29,9 +29,7 @@ def expect_record_in_sendfile(cluster, reader_name, sender_name):
         lambda: os.pread(descriptors[reader_name], 100, len(HEADER)) == RECORD,
         "the read returns the record",
     )
-    size = os.sendfile(
-        os.memfd_create("copy"), descriptors[sender_name], len(HEADER), 100
-    )
+    size = os.sendfile(os.memfd_create("copy"), descriptors[sender_name], len(HEADER), 100)
     cluster.clear_faults()
     assert append.receive_outcome() == len(RECORD)
     expect_equal(size, len(RECORD), "the result of sendfile")

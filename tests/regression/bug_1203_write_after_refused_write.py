@@ -17,9 +17,5 @@ def check_pwrite_after_refused_write(cluster):
     assert write_data(submit_io_uring, descriptor, b"A" * SIZE, -1) == SIZE
     # Gives ESPIPE if the kernel has not advanced the file position.
     get_outcome(write_data, submit_io_uring, descriptor, b"B" * SIZE, -1)
-    expect_equal(
-        get_outcome(os.pwrite, descriptor, b"C" * SIZE, SIZE),
-        SIZE,
-        "the result of pwrite",
-    )
+    expect_equal(get_outcome(os.pwrite, descriptor, b"C" * SIZE, SIZE), SIZE, "the result of pwrite")
     expect_equal(read_file(f"{node}/file"), b"A" * SIZE + b"C" * SIZE, "the contents")

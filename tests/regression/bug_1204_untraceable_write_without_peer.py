@@ -17,9 +17,7 @@ def overwrite_beside_opens(path):
     outcomes = Counter()
     for _ in range(WRITE_COUNT):
         # os.pwrite would retry after EINTR.
-        outcomes[
-            get_outcome(write_data, transfer_synchronously, descriptor, DATA, 1)
-        ] += 1
+        outcomes[get_outcome(write_data, transfer_synchronously, descriptor, DATA, 1)] += 1
         os.close(os.open(path, os.O_RDONLY))
     return outcomes
 
@@ -45,9 +43,7 @@ def overwrite_beside_truncations(path):
     for index in range(WRITE_COUNT):
         os.ftruncate(descriptor, index % 2 * len(DATA))
         os.stat(path)
-        outcomes[
-            get_outcome(write_data, transfer_synchronously, descriptor, DATA, 1)
-        ] += 1
+        outcomes[get_outcome(write_data, transfer_synchronously, descriptor, DATA, 1)] += 1
     return outcomes
 
 

@@ -18,9 +18,7 @@ def check_stop_waits_for_device(cluster, variant):
     os.close(descriptor)
     mapping.store_bytes(0, b"n" * size)
     os.kill(cluster.server_process_id, signal.SIGSTOP)
-    resume_script = (
-        f"sleep {5.5 * cluster.lease_seconds}; kill -CONT {cluster.server_process_id}"
-    )
+    resume_script = f"sleep {5.5 * cluster.lease_seconds}; kill -CONT {cluster.server_process_id}"
     cluster.start_process("sh", "-c", resume_script)
     if variant == "umount":
         mapping.unmap_pages()
@@ -28,7 +26,5 @@ def check_stop_waits_for_device(cluster, variant):
     else:
         cluster.signal_node("writer", signal.SIGTERM)
     exit_code = cluster.wait_for_exit(cluster.node_process_ids["writer"])
-    expect_equal(
-        read_file(f"{peer}/file").count(b"n"), size, "the number of stored bytes"
-    )
+    expect_equal(read_file(f"{peer}/file").count(b"n"), size, "the number of stored bytes")
     expect_equal(exit_code, 0, "the node's exit code")

@@ -32,6 +32,4 @@ def check_mkfs_refuses_paused_node(cluster):
     cluster.stop_node("writer")
     result = cluster.run_tool("mkfs", "--force", "--slots", 128, check=False)
     expect_equal(result.returncode, 1, "the exit code of mkfs")
-    expect_true(
-        "paused" in result.stderr, f"mkfs does not name the node: {result.stderr}"
-    )
+    expect_true("paused" in result.stderr, f"mkfs does not name the node: {result.stderr}")

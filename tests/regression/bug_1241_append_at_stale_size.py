@@ -33,9 +33,7 @@ def expect_contiguous_appends(cluster, node, peer, name, overwrites):
     appender.start_call(*append)
     time.sleep(0.2)
     # The page read waits for the append, and keeps the page at the old size locked.
-    reader.start_call(
-        os.sendfile, target, source, 0, 0 if cluster.is_control else OLD_SIZE
-    )
+    reader.start_call(os.sendfile, target, source, 0, 0 if cluster.is_control else OLD_SIZE)
     assert appender.receive_outcome() == len(RECORD)
     reader.receive_outcome()
     cluster.clear_faults()
@@ -44,11 +42,7 @@ def expect_contiguous_appends(cluster, node, peer, name, overwrites):
         appender.run_call(os.pwrite, descriptor, b"y", 1)
     appender.run_call(*append)
     appender.run_call(os.fsync, descriptor)
-    expect_equal(
-        len(read_file(f"{peer}/{name}")),
-        NEW_SIZE + 2 * len(RECORD),
-        "the size after two appends",
-    )
+    expect_equal(len(read_file(f"{peer}/{name}")), NEW_SIZE + 2 * len(RECORD), "the size after two appends")
 
 
 @register_case()
@@ -76,9 +70,7 @@ def check_repeated_write(cluster, variant):
     os.fsync(descriptor)
     outcomes = []
     while len(outcomes) < 20 and 4 not in outcomes:
-        outcomes.append(
-            get_outcome(write_data, SUBMITTERS[variant], descriptor, b"data", 4096)
-        )
+        outcomes.append(get_outcome(write_data, SUBMITTERS[variant], descriptor, b"data", 4096))
     expect_equal(outcomes[-1], 4, f"the result of attempt {len(outcomes)}")
     expect_equal(read_file(f"{peer}/file"), bytes(4096) + b"data", "the contents")
 

@@ -45,8 +45,4 @@ def check_store_to_newest_record(cluster):
     offsets = marker.receive_outcome()
     expect_equal(type(offsets), list, f"the type of the outcome {str(offsets)[:40]}")
     data = read_file(f"{peer}/log")
-    expect_equal(
-        [offset for offset in offsets if data[offset] != ord("x")],
-        [],
-        "the lost stores",
-    )
+    expect_equal([offset for offset in offsets if data[offset] != ord("x")], [], "the lost stores")

@@ -55,6 +55,4 @@ def check_sendfile_beside_several_writers(cluster):
         client.start_call(repeat_call, *workload, marker_path)
     outcomes = [client.receive_outcome() for client in clients]
     expect_true(set(outcomes) == {"ok"}, f"the workloads ended with {outcomes}")
-    expect_true(
-        not os.path.exists(marker_path), "the data from sendfile contained zeros"
-    )
+    expect_true(not os.path.exists(marker_path), "the data from sendfile contained zeros")

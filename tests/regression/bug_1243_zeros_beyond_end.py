@@ -44,9 +44,7 @@ def run_rounds(cluster, variant, needs_direct_sendfile=False):
         index += 1
         write_file(f"{peer}/{index}", b"x" * old_size)
         path = f"{node}/{index}"
-        sources = {
-            reader: reader.run_call(os.open, path, os.O_RDONLY) for reader in readers
-        }
+        sources = {reader: reader.run_call(os.open, path, os.O_RDONLY) for reader in readers}
         # With pages and no writable handle, the node leaves the shrink to the next page read.
         readers[0].run_call(find_max_sent_size, sources[readers[0]], 0)
         os.truncate(f"{peer}/{index}", NEW_SIZE)
@@ -68,12 +66,8 @@ def run_rounds(cluster, variant, needs_direct_sendfile=False):
         ]
         convergence_deadline = time.monotonic() + CONVERGENCE_TIMEOUT_SECONDS
         reader = readers[0]
-        while (
-            size := reader.run_call(find_max_sent_size, sources[reader], 0)
-        ) != FINAL_SIZE:
-            expect_true(
-                time.monotonic() < convergence_deadline, f"the size stays {size}"
-            )
+        while (size := reader.run_call(find_max_sent_size, sources[reader], 0)) != FINAL_SIZE:
+            expect_true(time.monotonic() < convergence_deadline, f"the size stays {size}")
             wrong_sizes.append(size)
         for client, opened in [(appender, descriptor), *sources.items()]:
             client.run_call(os.close, opened)
@@ -82,9 +76,7 @@ def run_rounds(cluster, variant, needs_direct_sendfile=False):
 
 @register_case(*VARIANTS)
 def check_sendfile_beside_append(cluster, variant):
-    for index, wrong_sizes in enumerate(
-        run_rounds(cluster, variant, needs_direct_sendfile=True)
-    ):
+    for index, wrong_sizes in enumerate(run_rounds(cluster, variant, needs_direct_sendfile=True)):
         expect_equal(wrong_sizes, [], f"the wrong results of sendfile in round {index}")
 
 

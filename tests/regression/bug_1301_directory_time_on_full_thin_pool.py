@@ -16,6 +16,4 @@ def check_directory_time_after_refused_mark(cluster):
     old_time = os.stat(f"{reader}/directory").st_mtime_ns
     cluster.clear_faults()
     os.mkdir(f"{writer}/directory/second")
-    expect_true(
-        os.stat(f"{reader}/directory").st_mtime_ns != old_time, "mkdir changed st_mtime"
-    )
+    expect_true(os.stat(f"{reader}/directory").st_mtime_ns != old_time, "mkdir changed st_mtime")

@@ -11,9 +11,7 @@ from harness import expect_equal, get_outcome, register_case
 @register_case()
 def check_fallocate_error_during_takeover(cluster):
     writer, _ = cluster.start_nodes("writer", "peer")
-    descriptors = [
-        os.open(f"{writer}/{index}", os.O_CREAT | os.O_RDWR) for index in range(8)
-    ]
+    descriptors = [os.open(f"{writer}/{index}", os.O_CREAT | os.O_RDWR) for index in range(8)]
     for descriptor in descriptors:
         os.write(descriptor, b"unsynced")
     cluster.pause_until_takeover("writer")

@@ -46,9 +46,7 @@ def check_rename_after_stale_open(cluster):
     os.unlink(f"{peer}/removed")
     create_used_directory(f"{peer}/queue/job")
     worker = concurrent.futures.ThreadPoolExecutor(1)
-    worker.submit(
-        get_outcome, os.open, f"/proc/self/fd/{descriptor}", os.O_RDONLY
-    ).result()
+    worker.submit(get_outcome, os.open, f"/proc/self/fd/{descriptor}", os.O_RDONLY).result()
     check_unrelated_rename(cluster, worker, "queue/job", "done/job")
 
 
@@ -60,9 +58,7 @@ def lose_rename_race(cluster):
     cluster.signal_node("peer", signal.SIGSTOP)
     workers = [concurrent.futures.ThreadPoolExecutor(1) for _ in range(2)]
     calls = [
-        worker.submit(
-            get_outcome, os.rename, f"{node}/queue/first", f"{node}/done/{index}"
-        )
+        worker.submit(get_outcome, os.rename, f"{node}/queue/first", f"{node}/done/{index}")
         for index, worker in enumerate(workers)
     ]
     time.sleep(0.5)
@@ -77,9 +73,7 @@ def check_rename_after_lost_race(cluster):
     check_unrelated_rename(cluster, worker, "queue/second", "done/second")
 
 
-@register_case(
-    wrong_result="the unrelated rename ends before the takeover", is_intermittent=True
-)
+@register_case(wrong_result="the unrelated rename ends before the takeover", is_intermittent=True)
 def check_rename_to_same_name_after_lost_race(cluster):
     worker, target = lose_rename_race(cluster)
     check_unrelated_rename(cluster, worker, "queue/second", target)

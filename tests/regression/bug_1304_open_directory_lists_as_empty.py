@@ -24,9 +24,7 @@ def run_race(cluster, prepare_thread):
     cluster.inject_fault("--initiator", "node", "--kind", "read", "--latency", "20ms")
     executor = concurrent.futures.ThreadPoolExecutor(1)
     for index in range(0, 20, 2):
-        staging, current, archive = [
-            f"{name}-{index}" for name in ("new", "now", "old")
-        ]
+        staging, current, archive = [f"{name}-{index}" for name in ("new", "now", "old")]
         for name in staging, current:
             os.mkdir(f"{peer}/{name}")
         write_file(f"{peer}/{current}/file", b"")
@@ -34,15 +32,11 @@ def run_race(cluster, prepare_thread):
         prepare_thread(executor, node, peer)
         # Recalls the key of `node`, so that the next rename by `peer` does not wait for it.
         os.chmod(f"{peer}/{current}", 0o750)
-        call = executor.submit(
-            get_outcome, os.rename, f"{node}/{staging}", f"{node}/{current}"
-        )
+        call = executor.submit(get_outcome, os.rename, f"{node}/{staging}", f"{node}/{current}")
         time.sleep(0.015 * index)
         os.rename(f"{peer}/{current}", f"{peer}/{archive}")
         assert call.result() in ("ok", "ENOTEMPTY", "EBUSY")
-        expect_equal(
-            os.listdir(f"{node}/{archive}"), ["file"], f"listing {index} by path"
-        )
+        expect_equal(os.listdir(f"{node}/{archive}"), ["file"], f"listing {index} by path")
         expect_equal(os.listdir(descriptor), ["file"], f"listing {index} by descriptor")
         os.close(descriptor)
 
@@ -54,15 +48,11 @@ def check_open_directory_after_lost_race(cluster):
 
 def run_race_after_deferral(cluster, variant, open_flags):
     """The rename waits for `builder`, and its repetition has the race."""
-    node, peer, builder = cluster.start_nodes(
-        "node", "peer", "builder", lease_seconds=20
-    )
+    node, peer, builder = cluster.start_nodes("node", "peer", "builder", lease_seconds=20)
     cluster.inject_fault("--initiator", "node", "--kind", "read", "--latency", "20ms")
     executor = concurrent.futures.ThreadPoolExecutor(1)
     for index in range(0, 25, 3):
-        staging, current, archive = [
-            f"{name}-{index}" for name in ("new", "now", "old")
-        ]
+        staging, current, archive = [f"{name}-{index}" for name in ("new", "now", "old")]
         for name in staging, current:
             os.mkdir(f"{peer}/{name}")
         descriptor = os.open(f"{node}/{current}", open_flags)
@@ -70,9 +60,7 @@ def run_race_after_deferral(cluster, variant, open_flags):
             os.listdir(f"{builder}/{staging}")
             time.sleep(0.01)
         cluster.signal_node("builder", signal.SIGSTOP)
-        call = executor.submit(
-            get_outcome, os.rename, f"{node}/{staging}", f"{node}/{current}"
-        )
+        call = executor.submit(get_outcome, os.rename, f"{node}/{staging}", f"{node}/{current}")
         time.sleep(0.7)
         cluster.signal_node("builder", signal.SIGCONT)
         time.sleep(0.015 * index)
@@ -86,9 +74,7 @@ def run_race_after_deferral(cluster, variant, open_flags):
         expect_equal(outcome, expected, f"rename {index}")
         write_file(f"{peer}/{archive}/file", b"")
         if os.stat(f"{peer}/{archive}").st_ino == os.fstat(descriptor).st_ino:
-            listing = os.listdir(
-                f"/proc/self/fd/{descriptor}" if open_flags else descriptor
-            )
+            listing = os.listdir(f"/proc/self/fd/{descriptor}" if open_flags else descriptor)
             expect_equal(listing, ["file"], f"listing {index} by descriptor")
         os.close(descriptor)
 

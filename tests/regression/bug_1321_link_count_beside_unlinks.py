@@ -31,9 +31,7 @@ def check_count_beside_local_unlinks(cluster):
 
     max_excess = 0
     with ThreadPoolExecutor(thread_count) as executor:
-        futures = [
-            executor.submit(remove_links, index) for index in range(thread_count)
-        ]
+        futures = [executor.submit(remove_links, index) for index in range(thread_count)]
         while not all(future.done() for future in futures):
             max_count = 1 + links_per_thread * thread_count - len(removed_indexes)
             max_excess = max(max_excess, os.stat(f"{node}/file").st_nlink - max_count)
@@ -53,6 +51,4 @@ def check_count_after_peer_unlink_during_local_unlink(cluster):
     link_count = os.stat(f"{node}/file").st_nlink
     cluster.inject_fault("--clear")
     assert remover.receive_outcome() == "ok"
-    expect_true(
-        link_count < 3, f"st_nlink is {link_count} after the removal of 1 of 3 links"
-    )
+    expect_true(link_count < 3, f"st_nlink is {link_count} after the removal of 1 of 3 links")

@@ -26,6 +26,4 @@ def check_closed_file_is_not_marked(cluster, variant):
     cluster.stop_node("node", signal.SIGKILL)
     cluster.wait_for_takeover("node")
     assert read_file(f"{peer}/file") == (b"" if variant == "O_TRUNC" else b"data")
-    expect_equal(
-        get_outcome(os.rename, f"{peer}/file", f"{peer}/published"), "ok", "rename"
-    )
+    expect_equal(get_outcome(os.rename, f"{peer}/file", f"{peer}/published"), "ok", "rename")

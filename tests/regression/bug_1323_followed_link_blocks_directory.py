@@ -31,13 +31,8 @@ def check_link_leaves_directory_usable(cluster, variant):
     directory = block_write(cluster)
     os.symlink("source", f"{directory}/current")
     descriptor = os.open(f"{directory}/source", os.O_PATH)
-    sources = {
-        "symbolic_link": f"{directory}/current",
-        "descriptor": f"/proc/self/fd/{descriptor}",
-    }
-    link = BackgroundCall(
-        link_file, descriptor, sources.get(variant, ""), f"{directory}/new"
-    )
+    sources = {"symbolic_link": f"{directory}/current", "descriptor": f"/proc/self/fd/{descriptor}"}
+    link = BackgroundCall(link_file, descriptor, sources.get(variant, ""), f"{directory}/new")
     time.sleep(1)
     expect_create_before_takeover(cluster, directory)
     # The takeover has marked the file for the dead node's lost write.
@@ -49,11 +44,7 @@ def check_unrelated_calls_do_not_wait(cluster):
     os.chdir(block_write(cluster))
     os.mknod("other")
     os.symlink("other", "current")
-    expect_equal(
-        get_outcome(link_file, AT_FDCWD, "current", "new"), "ok", "the result of linkat"
-    )
+    expect_equal(get_outcome(link_file, AT_FDCWD, "current", "new"), "ok", "the result of linkat")
     for path in ("other/source", "other/directory/source"):
         expect_equal(get_outcome(os.unlink, path), "ENOTDIR", f"unlink of {path}")
-    expect_true(
-        "live" in cluster.list_slot_states("peer"), "a call waited for the takeover"
-    )
+    expect_true("live" in cluster.list_slot_states("peer"), "a call waited for the takeover")

@@ -28,9 +28,7 @@ def start_holder(cluster):
 
 
 def start_waiter_and_revoke_locks(cluster, script):
-    shell_id = cluster.start_process(
-        "bash", "-c", f"{script}; exit", cwd=cluster.directory
-    )
+    shell_id = cluster.start_process("bash", "-c", f"{script}; exit", cwd=cluster.directory)
     wait_until(lambda: has_lock_waiter(shell_id), "flock waits")
     revoke_locks(cluster, "node")
     return shell_id
@@ -64,9 +62,7 @@ def check_holder_that_closed_a_duplicate(cluster):
 
 
 def start_orphaned_job(directory, descriptor):
-    subprocess.run(
-        ["sh", "-c", "sh job &"], cwd=directory, pass_fds=[descriptor], check=True
-    )
+    subprocess.run(["sh", "-c", "sh job &"], cwd=directory, pass_fds=[descriptor], check=True)
 
 
 @register_case("keeps", "closes", "reopens")
@@ -75,16 +71,10 @@ def check_job_with_lost_lock_is_refused(cluster, variant):
     holder, path = start_holder(cluster)
     descriptor = holder.run_call(open_locked_file, path)
     holder.run_call(start_orphaned_job, cluster.directory, descriptor)
-    start_waiter_and_revoke_locks(
-        cluster, "flock -s node/lock sh -c 'touch locked; sleep 600'"
-    )
-    wait_until(
-        lambda: os.path.exists(f"{cluster.directory}/locked"), "the waiter has the lock"
-    )
+    start_waiter_and_revoke_locks(cluster, "flock -s node/lock sh -c 'touch locked; sleep 600'")
+    wait_until(lambda: os.path.exists(f"{cluster.directory}/locked"), "the waiter has the lock")
     if variant != "keeps":
         holder.get_outcome(os.close, descriptor)
     if variant == "reopens":
-        holder.run_call(
-            fcntl.flock, holder.run_call(os.open, path, os.O_RDONLY), fcntl.LOCK_SH
-        )
+        holder.run_call(fcntl.flock, holder.run_call(os.open, path, os.O_RDONLY), fcntl.LOCK_SH)
     expect_job_status(cluster, 1)

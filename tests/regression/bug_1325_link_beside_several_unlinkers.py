@@ -25,14 +25,10 @@ def cycle_link(directory):
 
 @register_case()
 def check_link_finds_file(cluster):
-    [node] = cluster.start_nodes(
-        "node", lease_seconds=20, mount_options="no_default_permissions"
-    )
+    [node] = cluster.start_nodes("node", lease_seconds=20, mount_options="no_default_permissions")
     write_file(f"{node}/file", b"data")
     clients = [cluster.start_client() for _ in range(4)]
     for index, client in enumerate(clients):
         client.start_call(cycle_link, f"{node}/{index}")
-    outcomes = sum(
-        (client.receive_outcome() for client in clients), collections.Counter()
-    )
+    outcomes = sum((client.receive_outcome() for client in clients), collections.Counter())
     expect_true(set(outcomes) == {"ok"}, f"the outcomes of link are {dict(outcomes)}")

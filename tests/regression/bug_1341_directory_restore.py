@@ -27,9 +27,7 @@ def check_interrupted_copy_is_completed(cluster):
         assert run_restore(cluster, root, prefix=prefix).returncode != 0
     assert run_restore(cluster, root).returncode == 0
     cluster.run_tool("scrub")
-    expect_equal(
-        len(read_file(f"{peer}/tiles/7/scene")), len(data), "the restored size"
-    )
+    expect_equal(len(read_file(f"{peer}/tiles/7/scene")), len(data), "the restored size")
 
 
 @register_case()
@@ -89,13 +87,7 @@ def check_replacements_of_subdirectories_are_kept(cluster):
     os.symlink("../../outside", f"{root}/tiles/7/link")
     write_file(f"{root}/tiles/7/file", b"new")
     assert run_restore(cluster, root).returncode == 0
-    expect_equal(
-        os.listdir(f"{peer}/tiles/7/link"), [], "the entries of the link's target"
-    )
+    expect_equal(os.listdir(f"{peer}/tiles/7/link"), [], "the entries of the link's target")
     expect_equal(read_file(f"{peer}/tiles/7/file"), b"new", "the newer file")
-    expect_equal(
-        read_file(f"{peer}/tiles/7/missing/scene"), b"old", "the restored file"
-    )
-    expect_equal(
-        oct(os.stat(f"{peer}/tiles/7/missing").st_mode & 0o777), "0o710", "the mode"
-    )
+    expect_equal(read_file(f"{peer}/tiles/7/missing/scene"), b"old", "the restored file")
+    expect_equal(oct(os.stat(f"{peer}/tiles/7/missing").st_mode & 0o777), "0o710", "the mode")

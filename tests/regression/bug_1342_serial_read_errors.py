@@ -17,9 +17,7 @@ def check_error_arrives_within_lease_period(cluster, variant):
     descriptor = os.open(f"{reader}/file", os.O_RDONLY)
     buffer = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
     sector = get_inode_sector(f"{writer}/file")
-    cluster.inject_fault(
-        "--kind", "read", "--sectors", sector, "--fail", "--latency", "1s"
-    )
+    cluster.inject_fault("--kind", "read", "--sectors", sector, "--fail", "--latency", "1s")
     submit_read = submit_aio if variant == "aio" else submit_io_uring
     start_time = time.monotonic()
     outcome = get_outcome(submit_read, False, descriptor, get_address(buffer), size, 0)

@@ -36,10 +36,7 @@ def check_files_stay_readable(cluster):
     if not cluster.is_control:
         os.unlink(f"{root}/filler")
     wait_until(
-        lambda: (
-            cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode
-            == 0
-        ),
+        lambda: cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0,
         "a repair with free space",
     )
     expect_equal(len(os.listdir(f"{root}/tiles")), len(paths), "the entry count")

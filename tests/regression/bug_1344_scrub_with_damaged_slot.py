@@ -16,6 +16,4 @@ def check_lost_writes_are_listed(cluster):
     time.sleep(5)
     os.write(os.open(f"{root}/log", os.O_WRONLY | os.O_CREAT), b"x")
     cluster.stop_node("node", signal.SIGKILL)
-    expect_equal(
-        cluster.get_json("scrub")["lost_write_paths"], ["/log"], "lost_write_paths"
-    )
+    expect_equal(cluster.get_json("scrub")["lost_write_paths"], ["/log"], "lost_write_paths")

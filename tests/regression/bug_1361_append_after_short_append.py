@@ -16,10 +16,7 @@ NEW_SIZE = 100
 def append_from_mapping(descriptor, source):
     """The first buffer fills a request, and the second needs a page read of `source`."""
     mapping = Mapping(source, is_writable=False)
-    buffers = [
-        mmap.mmap(-1, MIB),
-        (ctypes.c_char * PAGE_SIZE).from_address(mapping.address),
-    ]
+    buffers = [mmap.mmap(-1, MIB), (ctypes.c_char * PAGE_SIZE).from_address(mapping.address)]
     return os.pwritev(descriptor, buffers, 0, RWF_APPEND)
 
 
@@ -42,8 +39,6 @@ def check_append_after_failed_part(cluster):
     time.sleep(1)
     cluster.signal_node("holder", signal.SIGCONT)
     assert appender.receive_outcome() == MIB
-    assert appender.run_call(os.pwritev, descriptor, [RECORD], 0, RWF_APPEND) == len(
-        RECORD
-    )
+    assert appender.run_call(os.pwritev, descriptor, [RECORD], 0, RWF_APPEND) == len(RECORD)
     appender.run_call(os.fsync, descriptor)
     expect_equal(len(read_file(f"{peer}/log")), NEW_SIZE + len(RECORD), "the size")

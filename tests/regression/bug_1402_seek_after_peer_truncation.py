@@ -30,6 +30,4 @@ def check_seek_after_truncation(cluster):
         durations.append(time.monotonic() - start_time)
         if durations[-1] < WRITER_TIMEOUT_SECONDS:
             break
-    expect_true(
-        min(durations) < WRITER_TIMEOUT_SECONDS, f"the durations of lseek: {durations}"
-    )
+    expect_true(min(durations) < WRITER_TIMEOUT_SECONDS, f"the durations of lseek: {durations}")

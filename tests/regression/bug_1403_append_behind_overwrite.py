@@ -26,30 +26,14 @@ def check_queued_overwrite_and_append(cluster):
         # With pages and no writable handle, the node leaves the shrink to the next page read.
         reader.run_call(os.sendfile, target, source, 0, OLD_SIZE)
         os.truncate(f"{peer}/{index}", NEW_SIZE)
-        descriptors = {
-            writer: writer.run_call(os.open, path, os.O_WRONLY) for writer in writers
-        }
-        cluster.inject_fault(
-            "--initiator", "node", "--kind", "caw", "--latency", "200ms"
-        )
+        descriptors = {writer: writer.run_call(os.open, path, os.O_WRONLY) for writer in writers}
+        cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
         # The later writers queue for the inode lock, ahead of the shrink after the first append.
         calls = {
-            first_appender: (
-                os.pwritev,
-                descriptors[first_appender],
-                [RECORD],
-                0,
-                RWF_APPEND,
-            ),
+            first_appender: (os.pwritev, descriptors[first_appender], [RECORD], 0, RWF_APPEND),
             reader: (os.posix_fadvise, source, 0, OLD_SIZE, os.POSIX_FADV_WILLNEED),
             overwriter: (os.pwrite, descriptors[overwriter], b"x", 1),
-            second_appender: (
-                os.pwritev,
-                descriptors[second_appender],
-                [RECORD],
-                0,
-                RWF_APPEND,
-            ),
+            second_appender: (os.pwritev, descriptors[second_appender], [RECORD], 0, RWF_APPEND),
         }
         for client, call in calls.items():
             client.start_call(*call)

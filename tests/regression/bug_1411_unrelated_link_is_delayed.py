@@ -14,9 +14,7 @@ def build_clock_prefix(cluster, limit_path):
     """Returns the command prefix of a node whose clock stops at the time in `limit_path`."""
     source = os.path.join(os.path.dirname(__file__), "limited_clock.c")
     library = f"{cluster.directory}/limited_clock.so"
-    cluster.run_command(
-        "gcc", "-shared", "-fPIC", "-o", library, source
-    ).check_returncode()
+    cluster.run_command("gcc", "-shared", "-fPIC", "-o", library, source).check_returncode()
     return ["env", f"LD_PRELOAD={library}", f"CLOCK_LIMIT_PATH={limit_path}"]
 
 
@@ -25,9 +23,7 @@ def stop_clock(limit_path):
     with open(limit_path, "wb") as file:
         file.write(struct.pack("=q", limit))
     if time.clock_gettime_ns(time.CLOCK_BOOTTIME) > limit:
-        raise CaseSkipped(
-            "the clock limit was written late, so the node's clock went backward"
-        )
+        raise CaseSkipped("the clock limit was written late, so the node's clock went backward")
     time.sleep(1)
 
 
@@ -43,6 +39,4 @@ def check_unrelated_link_needs_no_timer(cluster):
         outcome = BackgroundCall(link_file, AT_FDCWD, path, path).receive_outcome()
     finally:
         os.unlink(limit_path)
-    expect_equal(
-        outcome, "EEXIST", "the result of linkat while the node's clock is stopped"
-    )
+    expect_equal(outcome, "EEXIST", "the result of linkat while the node's clock is stopped")

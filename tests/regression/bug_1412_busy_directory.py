@@ -14,12 +14,7 @@ RENAME_EXCHANGE = 2
 
 def exchange_names_repeatedly(source, target):
     libc = ctypes.CDLL(None, use_errno=True)
-    while (
-        libc.renameat2(
-            AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), RENAME_EXCHANGE
-        )
-        == 0
-    ):
+    while libc.renameat2(AT_FDCWD, source.encode(), AT_FDCWD, target.encode(), RENAME_EXCHANGE) == 0:
         time.sleep(0.001)
     raise OSError(ctypes.get_errno(), "renameat2")
 
@@ -30,9 +25,7 @@ def check_rename_onto_moved_directory(cluster):
     for name in "current", "next", "staging":
         os.makedirs(f"{node}/{name}/entry")
         os.open(f"{node}/{name}", os.O_RDONLY)
-    cluster.start_client().start_call(
-        exchange_names_repeatedly, f"{peer}/current", f"{peer}/next"
-    )
+    cluster.start_client().start_call(exchange_names_repeatedly, f"{peer}/current", f"{peer}/next")
     outcomes = collections.Counter()
     deadline = time.monotonic() + DURATION_SECONDS
     while not outcomes or time.monotonic() < deadline:

@@ -11,6 +11,4 @@ def check_unlink_fails_before_takeover(cluster):
     os.chdir(block_write(cluster))
     os.symlink("loop", "loop")
     assert get_outcome(os.unlink, "loop/source") == "ELOOP"
-    expect_true(
-        "live" in cluster.list_slot_states("peer"), "the unlink waited for the takeover"
-    )
+    expect_true("live" in cluster.list_slot_states("peer"), "the unlink waited for the takeover")

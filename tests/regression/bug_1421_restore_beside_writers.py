@@ -28,9 +28,7 @@ def check_concurrently_published_file_is_kept(cluster):
 
         def publish_file():
             if not cluster.is_control:
-                wait_until(
-                    lambda: os.listdir(f"{peer}/tiles"), "the restore has started"
-                )
+                wait_until(lambda: os.listdir(f"{peer}/tiles"), "the restore has started")
                 time.sleep(0.8)
             os.rename(f"{peer}/new", f"{peer}/tiles/039")
 
@@ -50,14 +48,10 @@ def check_entry_types_and_attributes(cluster):
         "mkdir -p a/b empty; echo x >a/b/file; ln a/b/file link; ln -s missing dangling; "
         "ln -s a directory_link; mkfifo fifo; chown -hR 1000:1001 .; chmod 2550 a; chmod 4711 link"
     )
-    assert (
-        cluster.run_command("sh", "-ec", script, cwd=f"{root}/tiles/7").returncode == 0
-    )
+    assert cluster.run_command("sh", "-ec", script, cwd=f"{root}/tiles/7").returncode == 0
 
     def list_entries():
-        result = cluster.run_command(
-            "find", f"{root}/tiles", "-printf", "%p %M %U %G %n %l\n"
-        )
+        result = cluster.run_command("find", f"{root}/tiles", "-printf", "%p %M %U %G %n %l\n")
         return sorted(result.stdout.splitlines())
 
     expected_entries = list_entries()
@@ -76,9 +70,7 @@ def check_file_published_before_call_is_kept(cluster, variant):
     create_backup(cluster, root)
     os.unlink(f"{root}/tiles")
     write_file(f"{peer}/new", b"new")
-    expect_restore_succeeds(
-        cluster, root, hook=(variant, f"mv {peer}/new {peer}/tiles")
-    )
+    expect_restore_succeeds(cluster, root, hook=(variant, f"mv {peer}/new {peer}/tiles"))
     expect_equal(read_file(f"{peer}/tiles"), b"new", "the published file")
     expect_equal(os.listdir(peer), ["tiles"], "the entries")
 
@@ -95,10 +87,7 @@ def check_entry_published_after_the_last_check_is_kept(cluster, variant):
     else:
         os.mkdir(source)
     write_file(f"{peer}/new", b"new")
-    hook = (
-        "linkat" if variant == "file" else "renameat2",
-        f"mv {peer}/new {peer}/tiles/7/entry",
-    )
+    hook = "linkat" if variant == "file" else "renameat2", f"mv {peer}/new {peer}/tiles/7/entry"
     expect_restore_succeeds(cluster, root, hook=hook)
     expect_equal(read_file(f"{peer}/tiles/7/entry"), b"new", "the published file")
     expect_equal(os.listdir(f"{peer}/tiles/7"), ["entry"], "the entries")

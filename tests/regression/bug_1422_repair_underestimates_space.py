@@ -28,9 +28,7 @@ def check_files_stay_readable(cluster):
         block_count = os.statvfs(root).f_bavail
         result = cluster.run_command(cluster.binary, "repair", f"{root}/tiles")
         failure_count = sum(get_outcome(read_file, path) != b"" for path in paths)
-        expect_equal(
-            failure_count, 0, f"unreadable files with {block_count} available blocks"
-        )
+        expect_equal(failure_count, 0, f"unreadable files with {block_count} available blocks")
         if result.returncode == 0:
             break
     expect_equal(result.returncode, 0, "the exit code of the last repair")

@@ -14,17 +14,11 @@ def check_other_entries_are_restored(cluster, variant):
     write_file(f"{root}/tiles/scene", b"old")
     create_backup(cluster, root)
     os.unlink(f"{root}/tiles/scene")
-    sector = get_inode_sector(f"{root}/tiles/7") + (
-        ROOT_BUCKET_INDEX if variant == "bucket" else 0
-    )
+    sector = get_inode_sector(f"{root}/tiles/7") + (ROOT_BUCKET_INDEX if variant == "bucket" else 0)
     cluster.stop_nodes()
     if not cluster.is_control:
         cluster.inject_fault("--fail", "--sectors", sector)
     cluster.mount_node("node")
-    expect_equal(
-        run_restore(cluster, root).returncode,
-        0 if cluster.is_control else 1,
-        "the exit code",
-    )
+    expect_equal(run_restore(cluster, root).returncode, 0 if cluster.is_control else 1, "the exit code")
     expect_equal(sorted(os.listdir(f"{root}/tiles")), ["7", "scene"], "the entries")
     expect_equal(read_file(f"{root}/tiles/scene"), b"old", "the restored file")

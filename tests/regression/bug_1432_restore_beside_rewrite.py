@@ -21,6 +21,4 @@ def check_new_contents_are_kept(cluster, variant):
     call_name, command = HOOKS[variant]
     expect_restore_succeeds(cluster, root, hook=(call_name, f"cd {peer} && {command}"))
     expect_equal(read_file(f"{peer}/tiles")[:9], b"new", "the rewritten file")
-    expect_equal(
-        "lost+found" in os.listdir(peer), call_name == "linkat", "a file is isolated"
-    )
+    expect_equal("lost+found" in os.listdir(peer), call_name == "linkat", "a file is isolated")

@@ -35,15 +35,11 @@ def interrupt_each_call(cluster, call_name, command, expected_exit_code):
     root, peer = create_backup_of_deleted_tree(cluster)
     for call_count in range(1, 20):
         counter = f"{cluster.directory}/calls-{call_count}"
-        script = (
-            f"echo >>{counter}; [ $(wc -l <{counter}) != {call_count} ] || {command}"
-        )
+        script = f"echo >>{counter}; [ $(wc -l <{counter}) != {call_count} ] || {command}"
         result = run_restore(cluster, root, "--threads=1", hook=(call_name, script))
         if os.path.getsize(counter) < call_count:
             return
-        expect_equal(
-            result.returncode, expected_exit_code, f"the exit code at call {call_count}"
-        )
+        expect_equal(result.returncode, expected_exit_code, f"the exit code at call {call_count}")
         expect_restore_succeeds(cluster, peer)
         expect_equal_to_backup(cluster, root)
         expect_equal(os.listdir(root), ["tiles"], "the entries beside the target")

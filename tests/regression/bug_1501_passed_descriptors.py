@@ -24,16 +24,12 @@ from transfer_calls import write_data
 
 
 def copy_descriptor(process_id, descriptor):
-    return invoke_optional_syscall(
-        "pidfd_getfd", os.pidfd_open(process_id), descriptor, 0
-    )
+    return invoke_optional_syscall("pidfd_getfd", os.pidfd_open(process_id), descriptor, 0)
 
 
 def send_descriptor(socket_path, descriptor):
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as channel:
-        wait_until(
-            lambda: channel.connect_ex(socket_path) == 0, "the receiver is listening"
-        )
+        wait_until(lambda: channel.connect_ex(socket_path) == 0, "the receiver is listening")
         socket.send_fds(channel, [b"x"], [descriptor])
 
 
@@ -67,9 +63,7 @@ class LockedCatalog:
         write_file(self.peer_path, b"newer", "r+b")
 
     def expect_successor_data(self):
-        expect_equal(
-            read_file(self.peer_path), b"newer".ljust(PAGE_SIZE), "the catalog"
-        )
+        expect_equal(read_file(self.peer_path), b"newer".ljust(PAGE_SIZE), "the catalog")
 
 
 def map_and_load(descriptor):
@@ -93,11 +87,7 @@ def check_holder_maps_received_descriptor(cluster, variant):
     holder.run_call(os.close, descriptor)
     if variant == "page_cached_by_sender":
         sender.run_call(sender_mapping.load_bytes, 0, 1)
-    expect_equal(
-        holder.get_outcome(store_and_sync, mapping, b"stale"),
-        "EIO",
-        "the holder's msync",
-    )
+    expect_equal(holder.get_outcome(store_and_sync, mapping, b"stale"), "EIO", "the holder's msync")
     catalog.expect_successor_data()
 
 
@@ -107,9 +97,7 @@ def check_mapper_receives_lost_lock(cluster, variant):
     mapper = catalog.other
     catalog.revoke_lock()
     descriptor = mapper.run_call(os.open, catalog.path, os.O_RDWR)
-    mapping = mapper.run_call(
-        Mapping if variant == "before_page_read" else map_and_load, descriptor
-    )
+    mapping = mapper.run_call(Mapping if variant == "before_page_read" else map_and_load, descriptor)
     lock = pass_descriptor(catalog.holder, mapper, catalog.lock)
     mapper.run_call(mapping.store_bytes, 0, b"stale")
     if variant == "closed_before_writeback":
@@ -178,14 +166,10 @@ def check_daemon_of_holder(cluster, variant):
     other_channel = other.run_call(start_daemon, other_path, placeholder, variant)
     catalog.revoke_lock()
     holder.run_call(os.write, channel, b"x")
-    expect_equal(
-        holder.run_call(os.read, channel, 16), b"EIO", f"the daemon's {variant}"
-    )
+    expect_equal(holder.run_call(os.read, channel, 16), b"EIO", f"the daemon's {variant}")
     catalog.expect_successor_data()
     other.run_call(os.write, other_channel, b"x")
-    expect_equal(
-        other.run_call(os.read, other_channel, 16), b"ok", f"another daemon's {variant}"
-    )
+    expect_equal(other.run_call(os.read, other_channel, 16), b"ok", f"another daemon's {variant}")
 
 
 @register_case()
@@ -196,9 +180,7 @@ def check_opener_keeps_log_that_holder_shares(cluster):
     shared_log = pass_descriptor(opener, holder, log)
     opener.run_call(os.fsync, log)
     catalog.revoke_lock()
-    expect_equal(
-        holder.get_outcome(os.write, shared_log, b"x"), "EIO", "the holder's write"
-    )
+    expect_equal(holder.get_outcome(os.write, shared_log, b"x"), "EIO", "the holder's write")
     expect_equal(opener.get_outcome(os.write, log, b"x"), 1, "the opener's write")
 
 

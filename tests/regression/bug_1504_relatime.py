@@ -21,14 +21,7 @@ umount bind mnt
 @register_case("fuseblk", "fuse")
 def check_mount_table_says_noatime(cluster, variant):
     cluster.create_volume(lease_seconds=20)
-    for option in (
-        "defaults",
-        "ro",
-        "relatime",
-        "norelatime",
-        "nodiratime",
-        "lazytime",
-    ):
+    for option in ("defaults", "ro", "relatime", "norelatime", "nodiratime", "lazytime"):
         result = run_with_mount_helpers(cluster, SCRIPT, variant, option)
         expect_equal(result.returncode, 0, f"the exit code after {result.stderr!r}")
         rows = [line.split() for line in result.stdout.splitlines()]
@@ -41,8 +34,6 @@ def check_mount_table_says_noatime(cluster, variant):
 @register_case()
 def check_strictatime_is_refused(cluster):
     cluster.create_volume(lease_seconds=20)
-    result = run_with_mount_helpers(
-        cluster, 'mount -t diskbound -o strictatime "$DEVICE" mnt'
-    )
+    result = run_with_mount_helpers(cluster, 'mount -t diskbound -o strictatime "$DEVICE" mnt')
     expect_equal(result.returncode, 32, "the exit code")
     expect_true("reads never update access times" in result.stderr, result.stderr)

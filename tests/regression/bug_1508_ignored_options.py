@@ -31,16 +31,12 @@ def check_wrong_separator_is_refused(cluster):
         ("--node-name", "node07,ro", "invalid node name"),
         ("--node-name", "%H", "invalid node name"),
     ]:
-        expect_refusal(
-            cluster.run_tool("mount", mount, flag, value, check=False), message
-        )
+        expect_refusal(cluster.run_tool("mount", mount, flag, value, check=False), message)
 
 
 @register_case()
 def check_white_space_around_options(cluster):
-    (node,) = cluster.start_nodes(
-        "node", mount_options="node_name=node07 , ro\r", lease_seconds=20
-    )
+    (node,) = cluster.start_nodes("node", mount_options="node_name=node07 , ro\r", lease_seconds=20)
     expect_equal(get_outcome(write_file, f"{node}/file", b""), "EROFS", "a new file")
     expect_equal(cluster.list_slot_states("node07"), ["live"], "the node's slots")
 
@@ -48,15 +44,10 @@ def check_white_space_around_options(cluster):
 @register_case()
 def check_service_refuses_ignored_line(cluster):
     cluster.create_volume(lease_seconds=20)
-    settings = {
-        "DEVICE": cluster.device,
-        "MOUNTPOINT": create_service_mount_point(cluster),
-    }
+    settings = {"DEVICE": cluster.device, "MOUNTPOINT": create_service_mount_point(cluster)}
     for line in ("OPTIONS=ro", "export MOUNT_OPTIONS=ro"):
         expect_refusal(start_service(cluster, settings, line), "line 3")
-    result = start_service(
-        cluster, settings | {"MOUNTPOINT": f"{cluster.directory}/absent"}
-    )
+    result = start_service(cluster, settings | {"MOUNTPOINT": f"{cluster.directory}/absent"})
     expect_refusal(result, "absent: No such file or directory")
 
 
@@ -77,22 +68,14 @@ def check_variants_of_service_file(cluster):
     ]:
         for line_end in ("\n", "\r\n", "\r"):
             result = check_config((REQUIRED_LINES + lines).replace("\n", line_end))
-            expect_equal(
-                (result.returncode, result.stderr), (0, ""), f"the result for {lines!r}"
-            )
+            expect_equal((result.returncode, result.stderr), (0, ""), f"the result for {lines!r}")
     for lines, message in [
         ("MOUNTOPTIONS=ro", 'line 3: unknown key "MOUNTOPTIONS"'),
         ("mount_options=ro", "unknown key"),
         ("export MOUNT_OPTIONS=ro", "`export`"),
         ("MOUNT_OPTIONS: ro", "expected KEY=VALUE"),
-        (
-            "MOUNT_OPTIONS=ro\nMOUNT_OPTIONS=noexec",
-            "line 4: MOUNT_OPTIONS is set twice",
-        ),
-        (
-            "MOUNT_OPTIONS=node_name=node07 # rack 3",
-            "a comment needs a line of its own",
-        ),
+        ("MOUNT_OPTIONS=ro\nMOUNT_OPTIONS=noexec", "line 4: MOUNT_OPTIONS is set twice"),
+        ("MOUNT_OPTIONS=node_name=node07 # rack 3", "a comment needs a line of its own"),
         ('MOUNT_OPTIONS="ro" # archive', "closing quote"),
         ('METRICS_FILE="/a.prom\nMOUNT_OPTIONS=ro', "closing quote"),
         ("# Archive \\\nMOUNT_OPTIONS=ro", "backslash"),
@@ -103,8 +86,6 @@ def check_variants_of_service_file(cluster):
     ]:
         expect_refusal(check_config(REQUIRED_LINES + lines), message)
     expect_refusal(check_config("DEVICE=/dev/sdb"), "MOUNTPOINT is not set")
-    expect_refusal(
-        check_config("DEVICE=/dev/sdb\nMOUNTPOINT=/mnt MOUNT_OPTIONS=ro"), "line 2"
-    )
+    expect_refusal(check_config("DEVICE=/dev/sdb\nMOUNTPOINT=/mnt MOUNT_OPTIONS=ro"), "line 2")
     for encoding in ("utf-8-sig", "utf-16"):
         expect_refusal(check_config(REQUIRED_LINES, encoding), "byte order mark")

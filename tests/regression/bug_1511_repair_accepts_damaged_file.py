@@ -22,9 +22,7 @@ def check_file_with_damaged_data_is_isolated(cluster, variant):
         damage_block(cluster, path)
     else:
         lun.restart_server(cluster)
-        lun.zero_sectors(
-            os.pread(lun.descriptor, 64 << 20, 0).index(marker) // SECTOR_SIZE
-        )
+        lun.zero_sectors(os.pread(lun.descriptor, 64 << 20, 0).index(marker) // SECTOR_SIZE)
     for repaired_path in path, isolated_path:
         result = cluster.run_command(cluster.binary, "repair", repaired_path)
         expect_true(result.returncode == 0 and "damaged-" in result.stdout, str(result))
@@ -41,7 +39,5 @@ def check_damaged_attributes_are_an_error(cluster):
     os.setxattr(path, "user.origin", b"satellite")
     damage_block(cluster, path, "extended attributes")
     result = cluster.run_command(cluster.binary, "repair", path)
-    expect_true(
-        result.returncode == 1 and "extended attributes" in result.stderr, str(result)
-    )
+    expect_true(result.returncode == 1 and "extended attributes" in result.stderr, str(result))
     expect_equal(read_file(path), b"data", "the contents")

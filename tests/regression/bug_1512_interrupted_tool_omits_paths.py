@@ -27,23 +27,15 @@ def check_path_precedes_the_end(cluster, variant):
     cluster.inject_fault("--latency", "100s", "--sectors", scene_sector)
     name, *arguments = COMMANDS[variant]
     process_id = cluster.start_process(
-        cluster.binary,
-        name,
-        cluster.device,
-        *arguments,
-        log_name="tool",
-        cwd=cluster.directory,
+        cluster.binary, name, cluster.device, *arguments, log_name="tool", cwd=cluster.directory
     )
 
     def has_path():
         return '"/tile"' in cluster.read_log("tool")
 
     wait_until(
-        lambda: has_path() or cluster.poll_process(process_id) is not None,
-        "the tool names /tile",
+        lambda: has_path() or cluster.poll_process(process_id) is not None, "the tool names /tile"
     )
     expect_true(has_path(), f"the output is {cluster.read_log('tool')!r}")
-    expect_true(
-        cluster.poll_process(process_id) is None, "the tool names /tile only at its end"
-    )
+    expect_true(cluster.poll_process(process_id) is None, "the tool names /tile only at its end")
     os.kill(process_id, signal.SIGKILL)

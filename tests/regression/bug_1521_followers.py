@@ -95,9 +95,7 @@ def append_records(descriptor, count=WARMUP_WRITE_COUNT):
 
 def start_follower(cluster, lease_seconds=20):
     """Returns the writer's path and descriptor, and the follower's client and descriptor."""
-    writer, reader = cluster.start_nodes(
-        "writer", "reader", lease_seconds=lease_seconds
-    )
+    writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=lease_seconds)
     path = f"{writer}/file"
     write_file(path, RECORD)
     client = cluster.start_client()
@@ -112,13 +110,9 @@ def check_size_after_suspension(cluster, variant):
         if new_size is not None:
             append_records(target)
             os.ftruncate(target, new_size)
-            expect_equal(
-                client.get_outcome(find_size, source, "seek", 0), new_size, "the size"
-            )
+            expect_equal(client.get_outcome(find_size, source, "seek", 0), new_size, "the size")
         size = append_records(target, count)
-        expect_equal(
-            client.get_outcome(find_size, source, variant, size), size, "the size"
-        )
+        expect_equal(client.get_outcome(find_size, source, variant, size), size, "the size")
 
 
 @register_case("fchmod", "truncation")
@@ -141,9 +135,7 @@ def check_lock_relative_to_end(cluster):
     size = append_records(target)
     client.run_call(fcntl.lockf, source, fcntl.LOCK_SH, 1, -1, os.SEEK_END)
     flags = fcntl.LOCK_EX | fcntl.LOCK_NB
-    expect_equal(
-        get_outcome(fcntl.lockf, target, flags, 1, size - 1), "EAGAIN", "the lock"
-    )
+    expect_equal(get_outcome(fcntl.lockf, target, flags, 1, size - 1), "EAGAIN", "the lock")
 
 
 @register_case("sendfile", "aio", "seek")
@@ -155,9 +147,7 @@ def check_size_after_takeover_of_follower(cluster, variant):
     cluster.resume_until_rejoin("reader")
     for _ in range(3):
         size = append_records(target, 1)
-        expect_equal(
-            client.get_outcome(find_size, source, variant, size), size, "the size"
-        )
+        expect_equal(client.get_outcome(find_size, source, variant, size), size, "the size")
 
 
 @register_case()
@@ -180,22 +170,12 @@ def check_available_size_after_growth(cluster, variant):
     if variant == "read":
         client.run_call(os.read, source, position)
     elif variant == "sendfile":
-        client.run_call(
-            os.sendfile,
-            client.run_call(os.memfd_create, "copy"),
-            source,
-            None,
-            position,
-        )
+        client.run_call(os.sendfile, client.run_call(os.memfd_create, "copy"), source, None, position)
     elif variant == "fstat":
         client.run_call(find_size, source, "fstat", 0)
     else:
-        wait_until(
-            lambda: client.run_call(get_available_size, source) == size, "FIONREAD"
-        )
-    expect_equal(
-        client.run_call(get_available_size, source), size - position, "FIONREAD"
-    )
+        wait_until(lambda: client.run_call(get_available_size, source) == size, "FIONREAD")
+    expect_equal(client.run_call(get_available_size, source), size - position, "FIONREAD")
 
 
 @register_case("fsync", "close", "o_dsync", "truncation")
@@ -225,9 +205,7 @@ def check_cached_size_by_path(cluster, variant):
     arguments = (AT_STATX_DONT_SYNC, STATX_SIZE) if variant == "dont_sync" else (0, 0)
     for _ in range(3):
         size = append_records(target)
-        expect_equal(
-            client.run_call(query_cached_size, path, *arguments), size, "the size"
-        )
+        expect_equal(client.run_call(query_cached_size, path, *arguments), size, "the size")
 
 
 @register_case()
@@ -255,9 +233,7 @@ def check_loop_device_keeps_exact_size(cluster):
         size = append_records(target)
         expect_equal(client.run_call(get_available_size, source), size, "FIONREAD")
         cluster.run_command("losetup", "--set-capacity", device.name).check_returncode()
-        expect_equal(
-            device.seek(0, os.SEEK_END), size // 512 * 512, "the device's capacity"
-        )
+        expect_equal(device.seek(0, os.SEEK_END), size // 512 * 512, "the device's capacity")
 
 
 @register_case()
@@ -271,9 +247,7 @@ def check_overlay_copies_followed_file(cluster):
         stat -c %s copy upper/file
     """
     directories = f"{cluster.directory}/overlay", cluster.get_mount_point("reader")
-    result = cluster.run_command(
-        "unshare", "--mount", "sh", "-c", script, "sh", *directories
-    )
+    result = cluster.run_command("unshare", "--mount", "sh", "-c", script, "sh", *directories)
     if result.returncode == 77:
         raise CaseSkipped("overlayfs is not available")
     expect_equal(result.stdout.split(), [str(size)] * 3, "the sizes")
@@ -304,9 +278,7 @@ def check_large_read_beyond_committed_size(cluster):
     append_records(target, 3000)
     client.run_call(find_size, source, "fstat", 0)
     size = append_records(target)
-    expect_equal(
-        len(client.run_call(os.pread, source, 4 << 20, 0)), size, "the read's size"
-    )
+    expect_equal(len(client.run_call(os.pread, source, 4 << 20, 0)), size, "the read's size")
 
 
 def compare_sizes(path, counter_path, methods):

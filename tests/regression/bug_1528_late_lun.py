@@ -18,13 +18,8 @@ def start_service_without_lun(cluster):
     stub.write_text('#!/bin/sh\necho "$@" >>"$0.log"\n')
     stub.chmod(0o755)
     environment = os.environ | {"PATH": f"{cluster.directory}:{os.environ['PATH']}"}
-    settings = {
-        "DEVICE": cluster.device,
-        "MOUNTPOINT": create_service_mount_point(cluster),
-    }
-    return BackgroundCall(
-        lambda: start_service(cluster, settings, env=environment).returncode
-    )
+    settings = {"DEVICE": cluster.device, "MOUNTPOINT": create_service_mount_point(cluster)}
+    return BackgroundCall(lambda: start_service(cluster, settings, env=environment).returncode)
 
 
 @register_case()
@@ -40,6 +35,4 @@ def check_start_waits_for_lun(cluster):
 def check_start_without_lun_is_not_counted(cluster):
     start = start_service_without_lun(cluster)
     expect_equal(start.receive_outcome(), 1, "the exit code")
-    expect_true(
-        cluster.read_log("systemctl") == "reset-failed %n\n", "the count was not reset"
-    )
+    expect_true(cluster.read_log("systemctl") == "reset-failed %n\n", "the count was not reset")

@@ -49,8 +49,4 @@ def check_nofail(cluster):
         (cluster.device, "nofail,typo", 32),
     ]:
         result = run_with_mount_helpers(cluster, script, device, options)
-        expect_equal(
-            result.returncode,
-            expected_exit_code,
-            f"the exit code of {device} {options}",
-        )
+        expect_equal(result.returncode, expected_exit_code, f"the exit code of {device} {options}")

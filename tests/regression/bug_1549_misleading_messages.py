@@ -35,6 +35,4 @@ def check_cluster_down_after_umount(cluster):
     result = cluster.run_command(
         cluster.binary, "cluster", "down", "--strict", "--directory", directory
     )
-    expect_equal(
-        (result.returncode, result.stderr), (0, ""), "the result of cluster down"
-    )
+    expect_equal((result.returncode, result.stderr), (0, ""), "the result of cluster down")

@@ -17,27 +17,15 @@ def start_node_in_container(cluster, mount_options=""):
     write_file(f"{peer}/file", b"data")
     # The node needs a mount namespace for its /proc, and this propagates its mount from there.
     path = cluster.get_mount_point("node")
-    result = cluster.run_command(
-        "mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path
-    )
+    result = cluster.run_command("mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path)
     assert result.returncode == 0, result.stderr
-    prefix = (
-        "unshare",
-        "--pid",
-        "--fork",
-        "--mount-proc",
-        "--propagation",
-        "unchanged",
-    )
+    prefix = ("unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged")
     return cluster.mount_node("node", mount_options, prefix), peer
 
 
 def make_container_prefix(cluster):
     """Returns the command that runs a program in the PID namespace of "node"."""
-    return (
-        "nsenter",
-        f"--pid=/proc/{cluster.node_process_ids['node']}/ns/pid_for_children",
-    )
+    return "nsenter", f"--pid=/proc/{cluster.node_process_ids['node']}/ns/pid_for_children"
 
 
 @register_case("default_permissions", "no_default_permissions")
@@ -47,19 +35,13 @@ def check_hidden_caller_is_refused(cluster, variant):
     # Without a permission check, the first request is a LOOKUP, which must not detach mounts.
     expected = "EACCES" if is_default else "ENOMEM"
     expect_equal(get_outcome(read_file, f"{node}/file"), expected, "the read")
-    expect_equal(
-        get_outcome(write_file, f"{node}/new", b"data"), expected, "the creation"
-    )
+    expect_equal(get_outcome(write_file, f"{node}/new", b"data"), expected, "the creation")
     expect_equal(get_outcome(os.unlink, f"{node}/file"), expected, "the unlink")
     expect_equal(get_outcome(os.listdir, node), "EACCES", "the listing")
     expect_equal(os.statvfs(node).f_blocks, os.statvfs(peer).f_blocks, "f_blocks")
-    expect_equal(
-        cluster.read_log("node").count("--pid=host"), 1, "the number of warnings"
-    )
+    expect_equal(cluster.read_log("node").count("--pid=host"), 1, "the number of warnings")
     result = cluster.run_command(*make_container_prefix(cluster), "cat", f"{node}/file")
-    expect_equal(
-        result.stdout, "data", f"the contents inside the namespace ({result.stderr})"
-    )
+    expect_equal(result.stdout, "data", f"the contents inside the namespace ({result.stderr})")
 
 
 @register_case()
@@ -98,9 +80,7 @@ def check_loop_device_reads_image(cluster):
         raise CaseSkipped("no loop device is available")
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/image", data := os.urandom(1 << 20))
-    result = cluster.run_command(
-        "losetup", "--find", "--show", "--read-only", f"{node}/image"
-    )
+    result = cluster.run_command("losetup", "--find", "--show", "--read-only", f"{node}/image")
     assert result.returncode == 0, result.stderr
     with open(result.stdout.strip(), "rb") as device:
         # The kernel defers this until the last close.

@@ -27,9 +27,7 @@ ACL_NAME = "system.posix_acl_access"
 def start_import(cluster, **volume_settings):
     source = f"{cluster.directory}/backup/tiles"
     os.makedirs(source)
-    return source, *cluster.start_nodes(
-        "node", "peer", lease_seconds=20, **volume_settings
-    )
+    return source, *cluster.start_nodes("node", "peer", lease_seconds=20, **volume_settings)
 
 
 def create_varied_tree(source):
@@ -37,24 +35,15 @@ def create_varied_tree(source):
         directory = f"{source}/{index}/nested"
         os.makedirs(directory)
         for name in "empty", "-rf", "new\nline", os.fsdecode(b"\xff\x1b"), "n" * 255:
-            write_file(
-                f"{directory}/{name}", os.urandom(5000 * index * (name != "empty"))
-            )
+            write_file(f"{directory}/{name}", os.urandom(5000 * index * (name != "empty")))
         os.link(f"{directory}/-rf", f"{source}/link-{index}")
         os.symlink(os.fsdecode(b"../\xfe"), f"{directory}/symlink")
-        os.link(
-            f"{directory}/symlink", f"{source}/symlink-{index}", follow_symlinks=False
-        )
+        os.link(f"{directory}/symlink", f"{source}/symlink-{index}", follow_symlinks=False)
         os.mknod(f"{directory}/device", stat.S_IFCHR | 0o640, os.makedev(1, 3))
         os.mknod(f"{directory}/socket", stat.S_IFSOCK | 0o600)
         for name in ".", "-rf", "symlink", "device":
             os.lchown(f"{directory}/{name}", USER_ID, index)
-            os.setxattr(
-                f"{directory}/{name}",
-                "trusted.index",
-                bytes(index),
-                follow_symlinks=False,
-            )
+            os.setxattr(f"{directory}/{name}", "trusted.index", bytes(index), follow_symlinks=False)
         os.chmod(f"{directory}/-rf", 0o6555)
         os.chmod(directory, 0o3550)
     write_file(f"{source}/large", os.urandom((3 << 20) + 1))
@@ -76,9 +65,7 @@ def check_import_is_exact_and_durable(cluster):
     cluster.stop_node("node", signal.SIGKILL)
     cluster.run_tool("evict", "node")
     expect_equal_to_backup(cluster, peer)
-    expect_true(
-        os.stat(f"{peer}/tiles/sparse").st_blocks < 1024, "the holes are filled"
-    )
+    expect_true(os.stat(f"{peer}/tiles/sparse").st_blocks < 1024, "the holes are filled")
     expect_equal(cluster.get_json("scrub")["lost_write_paths"], [], "the marked files")
     second = json.loads(expect_restore_succeeds(cluster, peer, "--json").stdout)
     expect_equal(second["kept_count"], first["created_count"], "the kept names")
@@ -95,14 +82,10 @@ def check_concurrent_restores(cluster):
     # The slower restore can change a directory's time after the faster one has set it.
     def list_entries(top):
         arguments = ["-printf", "%P %M %U %G ", "-type", "d", "-printf", r"\0", "-o"]
-        result = cluster.run_command(
-            "find", top, *arguments, "-printf", r"%n %s %T@ %l\0"
-        )
+        result = cluster.run_command("find", top, *arguments, "-printf", r"%n %s %T@ %l\0")
         return sorted(result.stdout.split("\0"))
 
-    expect_equal(
-        list_entries(f"{mounts[0]}/tiles"), list_entries(source), "the entries"
-    )
+    expect_equal(list_entries(f"{mounts[0]}/tiles"), list_entries(source), "the entries")
 
 
 @register_case("named_reader", "denied_user")
@@ -111,16 +94,8 @@ def check_acl_is_not_dropped_silently(cluster, variant):
     write_file(f"{source}/scene", b"data")
     user, others = (4, 0) if variant == "named_reader" else (0, 4)
     # The owner, a named user, the group, the mask and others.
-    entries = [
-        (1, 6, -1),
-        (2, user, USER_ID),
-        (4, others, -1),
-        (16, 4, -1),
-        (32, others, -1),
-    ]
-    acl = struct.pack("<I", 2) + b"".join(
-        struct.pack("<HHi", *entry) for entry in entries
-    )
+    entries = [(1, 6, -1), (2, user, USER_ID), (4, others, -1), (16, 4, -1), (32, others, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
     os.setxattr(f"{source}/scene", ACL_NAME, acl)
     expect_restore_succeeds(cluster, root)
     expect_equal(os.getxattr(f"{root}/tiles/scene", ACL_NAME), acl, "the ACL")
@@ -148,9 +123,7 @@ def check_unprivileged_import(cluster):
         expect_equal_to_backup(cluster, peer)
     write_file(f"{source}/foreign", b"data")
     os.chmod(f"{source}/foreign", 0o4755)
-    expect_true(
-        "--no-owner" in run_restore(cluster, root, **user).stderr, "no remedy is named"
-    )
+    expect_true("--no-owner" in run_restore(cluster, root, **user).stderr, "no remedy is named")
     expect_equal(os.listdir(f"{peer}/tiles"), ["7"], "the entries")
     expect_restore_succeeds(cluster, root, "--no-owner", **user)
     expect_equal(oct(os.stat(f"{peer}/tiles/foreign").st_mode), "0o100755", "the mode")
@@ -166,17 +139,12 @@ def check_rebuilt_directory_gets_its_attributes(cluster, variant):
         damage_and_repair(cluster, root, INODE_INDEX)
     else:
         damage_block(cluster, f"{root}/tiles", "extended attributes")
-        assert (
-            cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode
-            == 0
-        )
+        assert cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0
     expect_restore_succeeds(cluster, root)
     expect_equal_to_backup(cluster, peer)
     os.chmod(f"{root}/tiles", 0o700)
     expect_restore_succeeds(cluster, root)
-    expect_equal(
-        oct(os.stat(f"{peer}/tiles").st_mode), "0o40700", "an intact directory's mode"
-    )
+    expect_equal(oct(os.stat(f"{peer}/tiles").st_mode), "0o40700", "an intact directory's mode")
 
 
 @register_case()
@@ -197,10 +165,7 @@ def check_full_volume_gets_no_partial_file(cluster):
     source, root, _ = start_import(cluster, size="64M", mkfs_arguments=("--slots", 4))
     write_file(f"{source}/scene", b"x" * (80 << 20))
     result = run_restore(cluster, root)
-    expect_true(
-        result.returncode == 1 and "No space" in result.stderr,
-        f"the result is {result}",
-    )
+    expect_true(result.returncode == 1 and "No space" in result.stderr, f"the result is {result}")
     expect_equal(os.listdir(f"{root}/tiles"), [], "the entries")
 
 
@@ -220,16 +185,10 @@ def check_invalid_arguments(cluster):
         (root, f"{root}/directory/new", "is inside SOURCE"),
     ]:
         result = cluster.run_command(cluster.binary, "restore", *paths)
-        expect_true(
-            result.returncode == 1 and expected_message in result.stderr, str(result)
-        )
+        expect_true(result.returncode == 1 and expected_message in result.stderr, str(result))
     expect_equal(os.listdir(f"{root}/directory"), [], "the entries")
-    result = cluster.run_command(
-        cluster.binary, "restore", peer, f"{root}/directory/new"
-    )
-    expect_true(
-        result.returncode == 1 and "TARGET itself" in result.stderr, str(result)
-    )
+    result = cluster.run_command(cluster.binary, "restore", peer, f"{root}/directory/new")
+    expect_true(result.returncode == 1 and "TARGET itself" in result.stderr, str(result))
 
 
 @register_case("time_last", "write_last")
@@ -240,10 +199,6 @@ def check_modification_time_of_unnamed_file(cluster, variant):
     os.utime(descriptor, (1, 2))
     if variant == "write_last":
         os.write(descriptor, b"more")
-    os.link(
-        f"/proc/self/fd/{descriptor}", "file", dst_dir_fd=os.open(root, os.O_RDONLY)
-    )
+    os.link(f"/proc/self/fd/{descriptor}", "file", dst_dir_fd=os.open(root, os.O_RDONLY))
     is_time_kept = os.stat(f"{peer}/file").st_mtime == 2
-    expect_equal(
-        is_time_kept, variant == "time_last", "the file has the time from futimens"
-    )
+    expect_equal(is_time_kept, variant == "time_last", "the file has the time from futimens")

@@ -17,8 +17,6 @@ def check_aio_sync(cluster, variant):
     directory = client.run_call(os.open, node, os.O_RDONLY)
     client.run_call(os.pwrite, file, b"next", 0)
     for name, descriptor in (("file", file), ("directory", directory)):
-        outcome = client.get_outcome(
-            submit_aio, AIO_OPCODES[variant], descriptor, 0, 0, 0
-        )
+        outcome = client.get_outcome(submit_aio, AIO_OPCODES[variant], descriptor, 0, 0, 0)
         expect_equal(outcome, 0, f"the {variant} of the {name}")
     expect_equal(read_file(f"{peer}/file"), b"next", "the contents")

@@ -29,9 +29,7 @@ def check_descriptor_of_exited_thread(cluster, variant):
     write_file(f"{peer}/catalog", b"newer", "r+b")
     outcome = receiver.get_outcome(change_file, descriptor, variant)
     contents = read_file(f"{peer}/catalog").rstrip()
-    expect_equal(
-        (outcome, contents), ("EIO", b"newer"), f"the {variant} and the catalog"
-    )
+    expect_equal((outcome, contents), ("EIO", b"newer"), f"the {variant} and the catalog")
 
 
 def open_in_child(path):
@@ -58,6 +56,4 @@ def check_descriptor_of_exited_process(cluster, variant):
     write_file(f"{peer}/catalog", b"newer", "r+b")
     outcome = receiver.get_outcome(change_file, descriptor, variant)
     contents = read_file(f"{peer}/catalog").rstrip()
-    expect_equal(
-        (outcome, contents), ("EIO", b"newer"), f"the {variant} and the catalog"
-    )
+    expect_equal((outcome, contents), ("EIO", b"newer"), f"the {variant} and the catalog")

@@ -24,6 +24,4 @@ def check_daemon_detached_before_lock(cluster, variant):
     shell.run_call(os.write, channel, b"x")
     expect_equal(shell.run_call(os.read, channel, 16), b"ok", f"the daemon's {variant}")
     expect_equal(read_file(f"{peer}/log").rstrip(), b"stale", "the daemon's data")
-    expect_equal(
-        shell.get_outcome(write_file, f"{node}/new", b"x"), "EIO", "the shell's write"
-    )
+    expect_equal(shell.get_outcome(write_file, f"{node}/new", b"x"), "EIO", "the shell's write")

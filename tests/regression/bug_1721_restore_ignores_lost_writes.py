@@ -30,10 +30,7 @@ def check_marked_target_is_reported(cluster, variant):
         os.link(f"{source}/scene", f"{source}/link")
     result = run_restore(cluster, root)
     expect_equal(result.returncode, 1, "the exit code")
-    expect_true(
-        "it may have lost unsynced writes" in str(result.stderr),
-        "the cause is reported",
-    )
+    expect_true("it may have lost unsynced writes" in str(result.stderr), "the cause is reported")
     expect_equal(read_file(f"{root}/tiles/scene")[:6], b"synced", "the kept contents")
     os.unlink(f"{root}/tiles/scene")
     expect_restore_succeeds(cluster, root)
@@ -47,17 +44,11 @@ def check_marked_source_is_reported(cluster):
     command = cluster.binary, "restore", f"{root}/tiles", f"{root}/copy"
     result = cluster.run_command(*command)
     expect_equal(result.returncode, 1, "the exit code")
-    expect_true(
-        "its source may have lost" in str(result.stderr), "the cause is reported"
-    )
+    expect_true("its source may have lost" in str(result.stderr), "the cause is reported")
     expect_equal(os.listdir(f"{root}/copy"), ["intact"], "the copied names")
     os.removexattr(f"{root}/tiles/scene", "user.diskbound.lost_writes")
-    expect_equal(
-        cluster.run_command(*command).returncode, 0, "the exit code without the mark"
-    )
-    expect_equal(
-        read_file(f"{root}/copy/scene"), read_file(f"{root}/tiles/scene"), "the copy"
-    )
+    expect_equal(cluster.run_command(*command).returncode, 0, "the exit code without the mark")
+    expect_equal(read_file(f"{root}/copy/scene"), read_file(f"{root}/tiles/scene"), "the copy")
 
 
 @register_case()
@@ -69,7 +60,4 @@ def check_unreadable_marked_target_is_reported(cluster):
     prefix = ["setpriv", "--reuid=1000", "--regid=1000", "--clear-groups"]
     result = run_restore(cluster, root, "--no-owner", prefix=prefix)
     expect_equal(result.returncode, 1, "the exit code")
-    expect_true(
-        "it may have lost unsynced writes" in str(result.stderr),
-        "the cause is reported",
-    )
+    expect_true("it may have lost unsynced writes" in str(result.stderr), "the cause is reported")

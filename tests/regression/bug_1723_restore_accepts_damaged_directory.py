@@ -27,13 +27,7 @@ def check_damaged_directory_is_reported(cluster, variant):
         damage_block(cluster, f"{root}/{name}", "attributes")
     result = run_restore(cluster, peer)
     expect_equal(result.returncode, 1, "the exit code")
-    expect_true(
-        "damaged directory" in str(result.stderr), f"the cause is in {result.stderr!r}"
-    )
-    assert (
-        cluster.run_command(cluster.binary, "repair", f"{peer}/{name}").returncode == 0
-    )
+    expect_true("damaged directory" in str(result.stderr), f"the cause is in {result.stderr!r}")
+    assert cluster.run_command(cluster.binary, "repair", f"{peer}/{name}").returncode == 0
     expect_restore_succeeds(cluster, peer)
-    expect_equal(
-        os.getxattr(f"{root}/{name}", "user.origin"), b"survey", "the attribute"
-    )
+    expect_equal(os.getxattr(f"{root}/{name}", "user.origin"), b"survey", "the attribute")

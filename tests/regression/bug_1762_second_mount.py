@@ -21,29 +21,17 @@ def check_stopped_node_keeps_its_name(cluster):
     os.mkdir(path)
     cluster.signal_node("node", signal.SIGSTOP)
     second_id = cluster.start_process(
-        *[
-            cluster.binary,
-            "mount",
-            cluster.device,
-            path,
-            "--foreground",
-            "--node-name",
-            "node",
-        ],
+        *[cluster.binary, "mount", cluster.device, path, "--foreground", "--node-name", "node"],
         log_name="second",
     )
     wait_until(
-        lambda: (
-            cluster.poll_process(second_id) is not None
-            or " mounted " in cluster.read_log("second")
-        ),
+        lambda: cluster.poll_process(second_id) is not None
+        or " mounted " in cluster.read_log("second"),
         "the second mount has an outcome",
     )
     cluster.signal_node("node", signal.SIGCONT)
     log = cluster.read_log("second")
-    expect_true(
-        f"`kill {cluster.node_process_ids['node']}`" in log, f"the log is {log!r}"
-    )
+    expect_true(f"`kill {cluster.node_process_ids['node']}`" in log, f"the log is {log!r}")
     write_file(f"{node}/file", b"data")
 
 
@@ -59,9 +47,7 @@ def check_interrupted_mount_of_clone_can_be_repeated(cluster):
     clone.node_process_ids = {}
     os.mkdir(clone.directory)
     cluster.signal_node("node", signal.SIGSTOP)
-    cluster.run_command(
-        "cp", "-a", f"{cluster.directory}/lun", clone.directory
-    ).check_returncode()
+    cluster.run_command("cp", "-a", f"{cluster.directory}/lun", clone.directory).check_returncode()
     cluster.signal_node("node", signal.SIGCONT)
     clone.start_server(size="256M", is_persistent=True)
 
@@ -72,10 +58,7 @@ def check_interrupted_mount_of_clone_can_be_repeated(cluster):
     mount_id = clone.start_process(
         clone.binary, "mount", clone.device, path, "--foreground", "--node-name", "node"
     )
-    wait_until(
-        lambda: clone.list_slot_states("node") == ["recovering"],
-        "the recovery has begun",
-    )
+    wait_until(lambda: clone.list_slot_states("node") == ["recovering"], "the recovery has begun")
     os.kill(mount_id, signal.SIGKILL)
     clone.wait_for_exit(mount_id)
     clone.clear_faults()

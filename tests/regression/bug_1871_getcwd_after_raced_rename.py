@@ -35,10 +35,6 @@ def check_getcwd_after_raced_rename(cluster):
         os.rename(f"{node}/{index}", f"{node}/{index + 1}")
         poller.receive_outcome()
         deadline = time.monotonic() + RESTORATION_TIMEOUT_SECONDS
-        while (
-            path := worker.get_outcome(os.getcwd)
-        ) == "ENOENT" and time.monotonic() < deadline:
+        while (path := worker.get_outcome(os.getcwd)) == "ENOENT" and time.monotonic() < deadline:
             time.sleep(0.01)
-        expect_equal(
-            path, f"{node}/{index + 1}", f"the result of getcwd after rename {index}"
-        )
+        expect_equal(path, f"{node}/{index + 1}", f"the result of getcwd after rename {index}")

@@ -13,9 +13,7 @@ def check_read_sees_synced_write(cluster, variant):
         "node", "peer", lease_seconds=20, server_arguments=("--latency", "2ms")
     )
     write_file(f"{peer}/file", b"1" * 2 * PAGE_SIZE)
-    descriptor, other = (
-        os.open(f"{node}/file", os.O_RDONLY | os.O_DIRECT) for _ in range(2)
-    )
+    descriptor, other = (os.open(f"{node}/file", os.O_RDONLY | os.O_DIRECT) for _ in range(2))
 
     def make_next_call(event_descriptor):
         os.read(event_descriptor if variant == "eventfd" else other, 2 * PAGE_SIZE)

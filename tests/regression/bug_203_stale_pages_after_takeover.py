@@ -46,7 +46,5 @@ def check_page_after_many_files(cluster):
     node = cluster.mount_node("node", prefix=["prlimit", f"--as={4 << 30}"])
     for index in range(700):
         write_file(f"{node}/{index}", b"tile")
-        Mapping(os.open(f"{node}/{index}", os.O_RDONLY), is_writable=False).load_bytes(
-            0, 1
-        )
+        Mapping(os.open(f"{node}/{index}", os.O_RDONLY), is_writable=False).load_bytes(0, 1)
     expect_no_stale_page(cluster, lambda _mapping: None)

@@ -16,6 +16,4 @@ def check_copy_through_appending_descriptor(cluster):
     write_file(f"{peer}/source", b"er", "ab")
     time.sleep(2)
     call = BackgroundCall(os.copy_file_range, source, target, 2, 3)
-    expect_equal(
-        call.receive_outcome(2), "BLOCKED", "copy_file_range on the stopped node"
-    )
+    expect_equal(call.receive_outcome(2), "BLOCKED", "copy_file_range on the stopped node")

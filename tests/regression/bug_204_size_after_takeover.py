@@ -95,9 +95,7 @@ def expect_no_early_end_of_file(cluster, open_file, has_page_read=False):
     descriptor = client.run_call(open_file, f"{node}/file")
     if has_page_read:
         cluster.inject_fault("--initiator", "node", "--kind", "read", "--stall")
-        client.run_call(
-            os.posix_fadvise, descriptor, 0, PAGE_SIZE, os.POSIX_FADV_WILLNEED
-        )
+        client.run_call(os.posix_fadvise, descriptor, 0, PAGE_SIZE, os.POSIX_FADV_WILLNEED)
         time.sleep(0.5)
     cluster.pause_until_takeover("node")
     os.truncate(f"{peer}/file", 2 * PAGE_SIZE)

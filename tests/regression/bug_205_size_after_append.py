@@ -14,9 +14,7 @@ from system_calls import (
 
 def read_second_page(descriptor, method):
     if method == "mapping":
-        return Mapping(descriptor, 2 * PAGE_SIZE, is_writable=False).load_bytes(
-            PAGE_SIZE, 3
-        )
+        return Mapping(descriptor, 2 * PAGE_SIZE, is_writable=False).load_bytes(PAGE_SIZE, 3)
     if method == "sendfile":
         read_end, write_end = os.pipe()
         return os.read(read_end, os.sendfile(write_end, descriptor, PAGE_SIZE, 3))
@@ -31,6 +29,4 @@ def check_read_after_unsynced_append(cluster, variant):
     client = cluster.start_client()
     descriptor = client.run_call(os.open, f"{reader}/file", os.O_RDONLY)
     os.write(os.open(f"{writer}/file", os.O_WRONLY | os.O_APPEND), b"new")
-    expect_equal(
-        client.get_outcome(read_second_page, descriptor, variant), b"new", "the data"
-    )
+    expect_equal(client.get_outcome(read_second_page, descriptor, variant), b"new", "the data")

@@ -29,21 +29,15 @@ def open_changing_file(cluster, reader_mount, writer_mount, size):
 
 
 def expect_one_version(data):
-    expect_true(
-        data[-8:] <= data[:8], f"the read has the versions {data[:8]} and {data[-8:]}"
-    )
+    expect_true(data[-8:] <= data[:8], f"the read has the versions {data[:8]} and {data[-8:]}")
 
 
 @register_case(*SUBMITTERS)
 def check_large_read(cluster, variant):
     size = 8 * MIB
-    descriptor = open_changing_file(
-        cluster, *start_node_and_peer(cluster, variant), size
-    )
+    descriptor = open_changing_file(cluster, *start_node_and_peer(cluster, variant), size)
     for _ in range(20):
-        data = retry_after_eintr(
-            read_asynchronously, SUBMITTERS[variant], descriptor, size, 0
-        )
+        data = retry_after_eintr(read_asynchronously, SUBMITTERS[variant], descriptor, size, 0)
         expect_one_version(data)
         min_size = MIB if variant == "untraceable_caller" else size
         expect_true(len(data) >= min_size, f"the read returned only {len(data)} bytes")

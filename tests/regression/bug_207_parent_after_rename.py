@@ -14,9 +14,7 @@ def check_parent_of_descriptor(cluster, variant):
     directory = os.open(f"{node}/queued/job", flags)
     move_job(peer)
     path = "link" if variant == "symbolic_link" else "../state"
-    state = get_outcome(
-        lambda: os.read(os.open(path, os.O_RDONLY, dir_fd=directory), 16)
-    )
+    state = get_outcome(lambda: os.read(os.open(path, os.O_RDONLY, dir_fd=directory), 16))
     expect_equal(state, b"running", path)
 
 
@@ -25,9 +23,7 @@ def check_getcwd(cluster, variant):
     node, peer = start_job_queue(cluster, mount_options="default_permissions")
     os.chdir(f"{node}/queued/job")
     if variant == "slow_node":
-        cluster.inject_fault(
-            "--initiator", "node", "--kind", "read", "--latency", "300ms"
-        )
+        cluster.inject_fault("--initiator", "node", "--kind", "read", "--latency", "300ms")
     move_job(peer)
     expect_equal(get_outcome(os.getcwd), f"{node}/running/job", "getcwd")
 

@@ -13,9 +13,7 @@ def check_path_into_nested_mount(cluster):
         "node", "peer", mount_options="read_leases=off", lease_seconds=120
     )
     os.makedirs(f"{peer}/old/nested")
-    raise_on_failure(
-        libc.mount(b"none", os.fsencode(f"{node}/old/nested"), b"tmpfs", 0, None)
-    )
+    raise_on_failure(libc.mount(b"none", os.fsencode(f"{node}/old/nested"), b"tmpfs", 0, None))
     path = f"{node}/old/nested/file"
     write_file(path, b"")
     for _ in range(200):

@@ -23,14 +23,7 @@ from system_calls import get_address, libc, raise_on_failure, run_io_uring_entry
 MS_BIND = 4096
 USER_ID = 1000
 CALLERS = (
-    *(
-        "absolute",
-        "descriptor",
-        "failed_mkdir",
-        "working_directory",
-        "parent",
-        "symlink",
-    ),
+    *("absolute", "descriptor", "failed_mkdir", "working_directory", "parent", "symlink"),
     *("magic_link", "bind_mount", "chroot", "io_uring"),
 )
 
@@ -71,11 +64,7 @@ def prepare_caller(cluster, client, node, caller):
         client.run_call(os.chdir, directory)
         call = (open_path, "c", None)
     elif caller == "parent":
-        call = (
-            open_path,
-            "../c",
-            client.run_call(os.open, f"{directory}/sibling", os.O_PATH),
-        )
+        call = (open_path, "../c", client.run_call(os.open, f"{directory}/sibling", os.O_PATH))
     elif caller == "symlink":
         os.symlink(directory, alias)
         call = (open_path, f"{alias}/c", None)
@@ -83,9 +72,7 @@ def prepare_caller(cluster, client, node, caller):
         call = (open_path, f"/proc/self/fd/{descriptor}/c", None)
     elif caller == "bind_mount":
         os.mkdir(alias)
-        raise_on_failure(
-            libc.mount(directory.encode(), alias.encode(), None, MS_BIND, None)
-        )
+        raise_on_failure(libc.mount(directory.encode(), alias.encode(), None, MS_BIND, None))
         call = (open_path, f"{alias}/c", None)
     elif caller == "io_uring":
         call = (open_path_with_io_uring, f"{directory}/c", None)
@@ -102,9 +89,7 @@ def prepare_caller(cluster, client, node, caller):
     return call
 
 
-@register_case(
-    *(f"{caller}.{change}" for caller in CALLERS for change in ("rename", "chmod"))
-)
+@register_case(*(f"{caller}.{change}" for caller in CALLERS for change in ("rename", "chmod")))
 def check_walk_after_missed_pause(cluster, variant):
     caller, change = variant.split(".")
     (peer,) = cluster.start_nodes("peer")
@@ -130,11 +115,7 @@ def check_walk_after_missed_pause(cluster, variant):
     cluster.signal_node("node", signal.SIGCONT, includes_children=True)
     time.sleep(0.3)
     cluster.clear_faults()
-    expect_equal(
-        client.receive_outcome(),
-        "ENOENT" if change == "rename" else "EACCES",
-        "the open",
-    )
+    expect_equal(client.receive_outcome(), "ENOENT" if change == "rename" else "EACCES", "the open")
 
 
 def start_keyed_nodes(cluster):
@@ -156,9 +137,7 @@ def open_during_signals(path, iteration_count):
 def check_walk_with_signals_after_eviction(cluster):
     node, peer = start_keyed_nodes(cluster)
     client = cluster.start_client()
-    expect_equal(
-        client.run_call(open_during_signals, f"{node}/a/b/c", 200), {"ok"}, "the opens"
-    )
+    expect_equal(client.run_call(open_during_signals, f"{node}/a/b/c", 200), {"ok"}, "the opens")
     cluster.inject_fault("--initiator", "node", "--stall")
     cluster.run_tool("evict", "node")
     os.rename(f"{peer}/a/b", f"{peer}/a/renamed")
@@ -215,9 +194,7 @@ def check_walk_with_detached_counter(cluster, variant):
     os.write(request_pipe, b"2")
     time.sleep(0.5)
     cluster.clear_faults()
-    expect_equal(
-        os.read(reply_pipe, 1)[0], errno.ENOENT, "the errno of the second open"
-    )
+    expect_equal(os.read(reply_pipe, 1)[0], errno.ENOENT, "the errno of the second open")
 
 
 def suppress_counters(process_id):
@@ -258,13 +235,8 @@ def check_status_names_reason_for_missing_counters(cluster, variant):
     cluster.require_call_counters()
     cluster.start_nodes("peer", lease_seconds=20)
     cluster.mount_node("node", variant)
-    states = {
-        node["name"]: node["call_counters"]
-        for node in cluster.get_json("status")["nodes"]
-    }
-    expect_equal(
-        states, {"peer": "on", "node": f"the mount has {variant}"}, "the states"
-    )
+    states = {node["name"]: node["call_counters"] for node in cluster.get_json("status")["nodes"]}
+    expect_equal(states, {"peer": "on", "node": f"the mount has {variant}"}, "the states")
     expect_true(variant in str(cluster.run_tool("status")), "the text names the reason")
 
 
@@ -279,9 +251,7 @@ def check_prefetch_is_not_older_than_parent(cluster):
     os.chmod(f"{peer}/a/open", 0o700)
     client = start_client(cluster)
     client.run_call(set_user, USER_ID)
-    cluster.inject_fault(
-        "--initiator", "node", "--sectors", f"{sector}-{sector}", "--stall"
-    )
+    cluster.inject_fault("--initiator", "node", "--sectors", f"{sector}-{sector}", "--stall")
     client.start_call(open_path, f"{node}/a/open/secret")
     time.sleep(0.5)
     os.unlink(f"{peer}/a/open/secret")
@@ -298,19 +268,13 @@ def check_prefetch_does_not_undo_local_rename(cluster):
     parent = os.open(f"{node}/a/parent", os.O_PATH)
     child = os.open("old", os.O_PATH, dir_fd=parent)
     client = start_client(cluster)
-    cluster.inject_fault(
-        "--initiator", "node", "--sectors", f"{sector}-{sector + 7}", "--stall"
-    )
+    cluster.inject_fault("--initiator", "node", "--sectors", f"{sector}-{sector + 7}", "--stall")
     client.start_call(open_path, f"{node}/a/parent/old")
     time.sleep(0.5)
     os.rename("old", "new", src_dir_fd=parent, dst_dir_fd=parent)
     cluster.clear_faults()
     client.receive_outcome()
-    expect_equal(
-        os.readlink(f"/proc/self/fd/{child}"),
-        f"{node}/a/parent/new",
-        "the kernel's path",
-    )
+    expect_equal(os.readlink(f"/proc/self/fd/{child}"), f"{node}/a/parent/new", "the kernel's path")
 
 
 @register_case("path", "symlink", "dot", "parent", "descriptor")
@@ -327,10 +291,7 @@ def check_stat_of_keyed_directory_has_current_time(cluster, variant):
     for index in range(20):
         previous_time = os.stat(target).st_mtime_ns
         os.mknod(f"{peer}/a/b/{index}")
-        expect_true(
-            os.stat(target).st_mtime_ns > previous_time,
-            "st_mtime missed a peer's create",
-        )
+        expect_true(os.stat(target).st_mtime_ns > previous_time, "st_mtime missed a peer's create")
 
 
 @register_case()

@@ -12,14 +12,9 @@ def build_clock_library(cluster):
     """Returns the environment of a process whose clocks are behind by the file `clock-offset`."""
     source = os.path.join(os.path.dirname(__file__), "offset_clock.c")
     library = f"{cluster.directory}/offset_clock.so"
-    cluster.run_command(
-        "gcc", "-shared", "-fPIC", "-o", library, source
-    ).check_returncode()
+    cluster.run_command("gcc", "-shared", "-fPIC", "-o", library, source).check_returncode()
     write_file(f"{cluster.directory}/clock-offset", bytes(8))
-    return [
-        f"LD_PRELOAD={library}",
-        f"CLOCK_OFFSET_PATH={cluster.directory}/clock-offset",
-    ]
+    return [f"LD_PRELOAD={library}", f"CLOCK_OFFSET_PATH={cluster.directory}/clock-offset"]
 
 
 @register_case()
@@ -27,15 +22,7 @@ def check_missed_pause_on_physical_host(cluster):
     (writer,) = cluster.start_nodes("writer")
     write_file(f"{cluster.directory}/cpuinfo", b"processor\t: 0\nflags\t\t: fpu\n")
     script = f'mount --bind {cluster.directory}/cpuinfo /proc/cpuinfo && exec env "$@"'
-    prefix = [
-        "unshare",
-        "--mount",
-        "sh",
-        "-c",
-        script,
-        "sh",
-        *build_clock_library(cluster),
-    ]
+    prefix = ["unshare", "--mount", "sh", "-c", script, "sh", *build_clock_library(cluster)]
     mount_point = cluster.mount_node("reader", prefix=prefix)
     reader = f"/proc/{cluster.node_process_ids['reader']}/root{mount_point}"
 

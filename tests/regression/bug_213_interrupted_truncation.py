@@ -29,11 +29,7 @@ def check_store_restores_no_data(cluster, variant):
     assert client.receive_outcome() == "SIGKILL"
     cluster.clear_faults()
     os.pwrite(descriptor, b"B", SIZE)
-    expect_equal(
-        mapping.load_bytes(0, SIZE).count(b"A"), 0, "the old bytes in the mapping"
-    )
+    expect_equal(mapping.load_bytes(0, SIZE).count(b"A"), 0, "the old bytes in the mapping")
     mapping.store_bytes(0, b"S")
     mapping.sync_pages()
-    expect_equal(
-        read_file(f"{peer}/file").replace(b"\0", b""), b"SB", "the non-zero bytes"
-    )
+    expect_equal(read_file(f"{peer}/file").replace(b"\0", b""), b"SB", "the non-zero bytes")

@@ -19,9 +19,7 @@ def check_shrink_beside_stalled_polls(cluster):
     write_file(f"{peer}/file", b"old")
     os.open(f"{peer}/file", os.O_WRONLY | os.O_APPEND)
     stall_request_polls(cluster, "peer")
-    expect_equal(
-        get_outcome(os.truncate, f"{node}/file", 0), "ETIMEDOUT", "the truncation"
-    )
+    expect_equal(get_outcome(os.truncate, f"{node}/file", 0), "ETIMEDOUT", "the truncation")
     expect_equal(read_file(f"{node}/file"), b"old", "the contents")
 
 
@@ -38,6 +36,4 @@ def check_failed_open_keeps_contents(cluster):
         outcome = get_outcome(os.open, f"{node}/{name}", os.O_WRONLY | os.O_TRUNC)
         cluster.clear_faults()
         is_empty = not read_file(f"{peer}/{name}")
-        expect_true(
-            isinstance(outcome, int) == is_empty, f"{name}: {outcome=}, {is_empty=}"
-        )
+        expect_true(isinstance(outcome, int) == is_empty, f"{name}: {outcome=}, {is_empty=}")

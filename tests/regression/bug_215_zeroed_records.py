@@ -77,9 +77,7 @@ def check_rmdir_with_zeroed_bucket_gives_eio(cluster, variant):
     if variant == "root":
         lun.zero_sectors(root_bucket)
     else:
-        children_block = int.from_bytes(
-            lun.read_record_body(root_bucket)[1:7], "little"
-        )
+        children_block = int.from_bytes(lun.read_record_body(root_bucket)[1:7], "little")
         lun.zero_sectors(children_block * SECTORS_PER_BLOCK, SECTORS_PER_BLOCK)
     expect_equal(get_outcome(os.rmdir, path), "EIO", "rmdir")
 
@@ -94,6 +92,4 @@ def check_descriptor_of_renamed_directory_gives_an_error(cluster):
     os.rename(f"{writer}/tiles", f"{writer}/renamed")
     lun.zero_sectors(get_inode_sector(f"{writer}/renamed"), SECTORS_PER_BLOCK)
     expect_equal(get_outcome(list, stream), "ESTALE", "the listing")
-    expect_equal(
-        get_outcome(os.listdir, f"{reader}/renamed"), "EIO", "the listing by path"
-    )
+    expect_equal(get_outcome(os.listdir, f"{reader}/renamed"), "EIO", "the listing by path")

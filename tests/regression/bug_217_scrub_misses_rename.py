@@ -21,16 +21,10 @@ def check_incomplete_scrub_exits_with_8(cluster):
 
     # Only the scrub reads this directory, once per walk.
     os.mkdir(f"{root}/slow")
-    cluster.inject_fault(
-        "--sectors", get_inode_sector(f"{root}/slow"), "--latency", "1s"
-    )
+    cluster.inject_fault("--sectors", get_inode_sector(f"{root}/slow"), "--latency", "1s")
     renames = BackgroundCall(rename_repeatedly)
     result = cluster.run_tool("scrub", check=False)
     is_finished.set()
     assert renames.receive_outcome() == "ok"
-    expect_equal(
-        (result.returncode, "/queue" in result.stdout), (8, True), "the result"
-    )
-    expect_equal(
-        cluster.run_tool("scrub", check=False).returncode, 0, "the idle exit code"
-    )
+    expect_equal((result.returncode, "/queue" in result.stdout), (8, True), "the result")
+    expect_equal(cluster.run_tool("scrub", check=False).returncode, 0, "the idle exit code")

@@ -30,6 +30,4 @@ def check_listing_survives_killed_listers(cluster):
         client.send_signal(signal.SIGKILL)
         cluster.wait_for_exit(client.process_id)
     cluster.clear_faults()
-    expect_equal(
-        clients[2].receive_outcome(), True, "the result of the remaining listing"
-    )
+    expect_equal(clients[2].receive_outcome(), True, "the result of the remaining listing")

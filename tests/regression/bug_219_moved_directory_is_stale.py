@@ -24,12 +24,8 @@ def check_new_path_beside_slow_rename(cluster):
     # This rename holds the kernel's rename mutex until its intent on the directory arrives.
     first_sector = os.stat(f"{peer}/tiles").st_ino * 8
     sectors = f"{first_sector + 2}-{first_sector + 7}"
-    cluster.inject_fault(
-        "--initiator", "node", "--kind", "caw", "--sectors", sectors, "--stall"
-    )
-    local_rename = BackgroundCall(
-        os.rename, f"{node}/tiles/scratch/tile", f"{node}/tiles/tile"
-    )
+    cluster.inject_fault("--initiator", "node", "--kind", "caw", "--sectors", sectors, "--stall")
+    local_rename = BackgroundCall(os.rename, f"{node}/tiles/scratch/tile", f"{node}/tiles/tile")
     time.sleep(1)
     move_job(peer)
     outcome = get_outcome(read_file, f"{node}/running/job/result")

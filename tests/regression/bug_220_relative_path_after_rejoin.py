@@ -24,8 +24,5 @@ def check_first_calls_of_old_threads(cluster):
     cluster.pause_until_takeover("node")
     os.rename(f"{peer}/out", f"{peer}/moved")
     cluster.resume_until_rejoin("node")
-    outcomes = [
-        thread.submit(get_outcome, *call).result()
-        for thread, call in zip(threads, calls)
-    ]
+    outcomes = [thread.submit(get_outcome, *call).result() for thread, call in zip(threads, calls)]
     expect_equal(outcomes, [b"data", "ok"], "the results of read and bind")

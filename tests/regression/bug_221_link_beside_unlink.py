@@ -18,9 +18,7 @@ def link_published_files(directory, consumer_index):
     for index in range(FILE_COUNT):
         while not os.path.exists(f"store/{index}"):
             pass
-        outcomes[
-            get_outcome(os.link, f"store/{index}", f"{consumer_index}/{index}")
-        ] += 1
+        outcomes[get_outcome(os.link, f"store/{index}", f"{consumer_index}/{index}")] += 1
     return outcomes
 
 
@@ -44,9 +42,7 @@ def run_link_race(cluster, node):
     publisher = cluster.start_client(prefix=["nice"])
     publisher.start_call(publish_files, node)
     for consumer in consumers:
-        expect_equal(
-            consumer.receive_outcome(), {"ok": FILE_COUNT}, "the results of link"
-        )
+        expect_equal(consumer.receive_outcome(), {"ok": FILE_COUNT}, "the results of link")
     assert publisher.receive_outcome() == "ok"
 
 
@@ -86,17 +82,10 @@ def check_link_added_by_peer_during_unlink(cluster, variant):
     for index in range(5):
         os.mknod(f"{peer}/first/{index}")
         descriptor = os.open(f"{node}/first/{index}", os.O_PATH)
-        source = (
-            f"{node}/second/{index}"
-            if variant == "path"
-            else f"/proc/self/fd/{descriptor}"
-        )
+        source = f"{node}/second/{index}" if variant == "path" else f"/proc/self/fd/{descriptor}"
         remover.start_call(os.unlink, f"{node}/first/{index}")
         time.sleep(0.05)
-        if (
-            get_outcome(os.link, f"{peer}/first/{index}", f"{peer}/second/{index}")
-            == "ok"
-        ):
+        if get_outcome(os.link, f"{peer}/first/{index}", f"{peer}/second/{index}") == "ok":
             os.sched_setscheduler(remover.process_id, os.SCHED_IDLE, os.sched_param(0))
             # Waits for the inode lock, which the remover holds until its decrement.
             link = BackgroundCall(link_target, source, f"{node}/third/{index}")
@@ -113,9 +102,7 @@ def check_link_added_by_peer_during_unlink(cluster, variant):
 def check_link_without_query_after_link_by_peer(cluster, variant):
     # With fs.protected_hardlinks, a permission check would query the file.
     options = "no_default_permissions"
-    node, peer = cluster.start_nodes(
-        "node", "peer", mount_options=options, lease_seconds=20
-    )
+    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
     for name in ("first", "second", "third"):
         os.mkdir(f"{peer}/{name}")
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
@@ -145,19 +132,13 @@ def check_link_without_query_after_link_by_peer(cluster, variant):
 def check_link_after_move_by_peer_during_removal(cluster, variant):
     """Bug 1903: the kernel decrements the count of the file that it has looked up."""
     options = "no_default_permissions"
-    node, peer = cluster.start_nodes(
-        "node", "peer", mount_options=options, lease_seconds=20
-    )
+    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
     for name in ("first", "second", "third"):
         os.mkdir(f"{peer}/{name}")
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
     race_count = 0
     for index in range(3):
-        name, moved_name, source_name = (
-            f"first/{index}",
-            f"second/{index}",
-            f"first/new_{index}",
-        )
+        name, moved_name, source_name = f"first/{index}", f"second/{index}", f"first/new_{index}"
         for new_name in (name, moved_name, source_name):
             os.mknod(f"{peer}/{new_name}")
         if variant == "rename_to_same_file":
@@ -168,9 +149,7 @@ def check_link_after_move_by_peer_during_removal(cluster, variant):
         if variant == "unlink":
             removal = BackgroundCall(os.unlink, f"{node}/{name}")
         else:
-            removal = BackgroundCall(
-                os.rename, f"{node}/{source_name}", f"{node}/{name}"
-            )
+            removal = BackgroundCall(os.rename, f"{node}/{source_name}", f"{node}/{name}")
         time.sleep(0.05)
         move = os.rename if variant == "rename_to_free_name" else exchange_paths
         get_outcome(move, f"{peer}/{name}", f"{peer}/{moved_name}")

@@ -34,9 +34,7 @@ def check_one_rename_succeeds(cluster):
         peer_outcome = get_outcome(os.rename, f"{peer}/{source}", f"{peer}/{target}")
         outcomes = sorted([peer_outcome, call.receive_outcome()])
         expect_equal(outcomes, ["ENOENT", "ok"], f"the results of race {index}")
-        expect_equal(
-            get_outcome(read_file, target), b"data", f"the contents of {target}"
-        )
+        expect_equal(get_outcome(read_file, target), b"data", f"the contents of {target}")
 
 
 @register_case()

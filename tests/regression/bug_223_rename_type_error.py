@@ -10,9 +10,7 @@ from system_calls import libc, raise_on_failure
 def exchange_paths(first, second):
     at_fdcwd, rename_exchange = -100, 2
     raise_on_failure(
-        libc.renameat2(
-            at_fdcwd, os.fsencode(first), at_fdcwd, os.fsencode(second), rename_exchange
-        )
+        libc.renameat2(at_fdcwd, os.fsencode(first), at_fdcwd, os.fsencode(second), rename_exchange)
     )
 
 

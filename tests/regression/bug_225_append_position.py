@@ -8,9 +8,7 @@ from harness import BackgroundCall, expect_equal, read_file, register_case, writ
 
 def open_on_two_nodes(cluster):
     nodes = cluster.start_nodes("first", "second", lease_seconds=20)
-    return [
-        os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for node in nodes
-    ]
+    return [os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT) for node in nodes]
 
 
 def append_bytes(descriptor, values):
@@ -55,9 +53,7 @@ def check_later_appends_without_open_flag(cluster, variant):
     positions = []
     for _ in range(4):
         write_file(f"{peer}/log", b"B", "ab")
-        os.pwritev(
-            descriptor, [b"A"], -1, os.RWF_APPEND if variant == "RWF_APPEND" else 0
-        )
+        os.pwritev(descriptor, [b"A"], -1, os.RWF_APPEND if variant == "RWF_APPEND" else 0)
         positions.append(os.lseek(descriptor, 0, os.SEEK_CUR))
     expect_equal(positions[1:], [4, 6, 8], "the positions after the first")
 

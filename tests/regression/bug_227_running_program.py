@@ -17,23 +17,17 @@ def check_change_is_refused(cluster):
     root, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     process_id = cluster.start_process(shutil.copy(shutil.which("sleep"), root), 600)
     for mode in ("wb", "r+b", "ab"):
-        expect_equal(
-            get_outcome(write_file, f"{peer}/sleep", b"x", mode), "ETXTBSY", mode
-        )
+        expect_equal(get_outcome(write_file, f"{peer}/sleep", b"x", mode), "ETXTBSY", mode)
     expect_equal(get_outcome(os.utime, f"{peer}/sleep"), "ok", "utime")
     os.kill(process_id, signal.SIGKILL)
     cluster.wait_for_exit(process_id)
-    expect_equal(
-        get_outcome(write_file, f"{peer}/sleep", b"x"), "ok", "a write after the exit"
-    )
+    expect_equal(get_outcome(write_file, f"{peer}/sleep", b"x"), "ok", "a write after the exit")
 
 
 def start_program(cluster, root):
     """Returns once a copy of sh has read some of its pages."""
     program = shutil.copy("/bin/sh", root)
-    cluster.start_service(
-        "program", "started", program, "-c", "echo started; kill -STOP $$"
-    )
+    cluster.start_service("program", "started", program, "-c", "echo started; kill -STOP $$")
 
 
 @register_case()
@@ -43,9 +37,7 @@ def check_node_with_many_open_files(cluster):
     for index in range(OPEN_FILE_COUNT):
         os.open(f"{root}/{index}", os.O_RDONLY | os.O_CREAT)
     start_program(cluster, root)
-    expect_equal(
-        get_outcome(write_file, f"{peer}/sh", b"x", "r+b"), "ETXTBSY", "a write"
-    )
+    expect_equal(get_outcome(write_file, f"{peer}/sh", b"x", "r+b"), "ETXTBSY", "a write")
 
 
 def overwrite_program_after_damage(cluster, damage_sector):
@@ -54,9 +46,7 @@ def overwrite_program_after_damage(cluster, damage_sector):
     start_program(cluster, root)
     for sector in lun.list_key_sectors():
         damage_sector(lun, sector)
-    expect_equal(
-        get_outcome(write_file, f"{peer}/sh", b"x", "r+b"), "ETXTBSY", "a write"
-    )
+    expect_equal(get_outcome(write_file, f"{peer}/sh", b"x", "r+b"), "ETXTBSY", "a write")
 
 
 @register_case()

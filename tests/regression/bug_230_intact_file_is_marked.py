@@ -19,9 +19,7 @@ def open_synced_file(cluster):
 def expect_no_mark_after_crash(cluster):
     cluster.stop_node("node", signal.SIGKILL)
     root = cluster.mount_node("node")
-    expect_equal(
-        get_outcome(os.rename, f"{root}/file", f"{root}/published"), "ok", "rename"
-    )
+    expect_equal(get_outcome(os.rename, f"{root}/file", f"{root}/published"), "ok", "rename")
 
 
 @register_case(wrong_result="rename: 'EIO',")

@@ -22,9 +22,7 @@ def check_fstat_of_unlinked_fifo(cluster):
     os.mkfifo(f"{node}/fifo", 0o600)
     descriptor = os.open(f"{node}/fifo", os.O_RDWR)
     remove_and_reclaim(node, os.unlink, f"{node}/fifo")
-    outcome = get_outcome(
-        lambda: (os.fstat(descriptor).st_mode, os.fstat(descriptor).st_nlink)
-    )
+    outcome = get_outcome(lambda: (os.fstat(descriptor).st_mode, os.fstat(descriptor).st_nlink))
     expect_equal(outcome, (stat.S_IFIFO | 0o600, 0), "the mode and the link count")
 
 

@@ -17,6 +17,4 @@ def check_new_owner_removes_directory(cluster):
     os.chown(f"{peer}/job", USER_ID, USER_ID)
     client = cluster.start_client()
     client.run_call(set_user, USER_ID)
-    expect_equal(
-        client.get_outcome(os.rmdir, f"{node}/job"), "ok", "rmdir by the owner"
-    )
+    expect_equal(client.get_outcome(os.rmdir, f"{node}/job"), "ok", "rmdir by the owner")

@@ -16,9 +16,7 @@ def check_second_lock_is_refused(cluster, variant):
     if variant == "working_directory":
         os.chdir(path)
         path = "."
-    outcome = get_outcome(
-        fcntl.flock, os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB
-    )
+    outcome = get_outcome(fcntl.flock, os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
     expect_equal(outcome, "EAGAIN", "the second flock")
 
 
@@ -42,15 +40,11 @@ def check_second_lock_beside_local_renames(cluster):
         os.makedirs(f"{peer}/{index}/child")
         os.mknod(f"{peer}/{index}/file")
         cluster.start_client().start_call(rename_between_directories, f"{node}/{index}")
-    wait_until(
-        lambda: os.path.exists(f"{peer}/2/child/file"), "the renames have started"
-    )
+    wait_until(lambda: os.path.exists(f"{peer}/2/child/file"), "the renames have started")
     move_job(peer)
     outcome = get_outcome(lock_directory, f"{node}/running/job")
     # The move can succeed between two renames.
-    expect_true(
-        outcome in ("ETIMEDOUT", "EAGAIN"), f"the second open and flock give {outcome}"
-    )
+    expect_true(outcome in ("ETIMEDOUT", "EAGAIN"), f"the second open and flock give {outcome}")
 
 
 @register_case()
@@ -60,9 +54,5 @@ def check_second_lock_through_path_descriptor(cluster):
     move_job(peer)
     descriptor = os.open(f"{node}/running/job", os.O_PATH)
     outcome = get_outcome(lock_directory, f"/proc/self/fd/{descriptor}")
-    expect_true(
-        outcome in ("ESTALE", "EAGAIN"), f"the second open and flock give {outcome}"
-    )
-    expect_equal(
-        get_outcome(lock_directory, f"{node}/running/job"), "EAGAIN", "a lock by path"
-    )
+    expect_true(outcome in ("ESTALE", "EAGAIN"), f"the second open and flock give {outcome}")
+    expect_equal(get_outcome(lock_directory, f"{node}/running/job"), "EAGAIN", "a lock by path")

@@ -13,7 +13,5 @@ def check_peer_is_excluded(cluster):
     map_new_file(f"{root}/file")
     fcntl.lockf(os.open(f"{root}/file", os.O_RDWR), fcntl.LOCK_EX, 1, 0)
     descriptor = os.open(f"{peer}/file", os.O_RDWR)
-    outcome = get_outcome(
-        fcntl.lockf, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 100
-    )
+    outcome = get_outcome(fcntl.lockf, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 100)
     expect_equal(outcome, "EAGAIN", "the peer's lock of another range")

@@ -33,7 +33,5 @@ def check_node_answers_after_stall(cluster):
         assert client.receive_outcome(200) == "ok"
     cluster.inject_fault("--stall", "--duration", "15s")
     time.sleep(15)
-    expect_equal(
-        BackgroundCall(read_file, f"{node}/0/0").receive_outcome(40), b"x", "a read"
-    )
+    expect_equal(BackgroundCall(read_file, f"{node}/0/0").receive_outcome(40), b"x", "a read")
     expect_true("took over" not in cluster.read_log("peer"), "the node was taken over")

@@ -27,9 +27,7 @@ def check_writes_complete(cluster):
         write_file(f"{nodes[0]}/{index}", bytes(SIZE))
     cluster.inject_fault("--latency", "5ms")
     for index, node in enumerate(nodes):
-        clients[index].start_call(
-            write_from_mapping, f"{node}/{1 - index}", f"{node}/{index}"
-        )
+        clients[index].start_call(write_from_mapping, f"{node}/{1 - index}", f"{node}/{index}")
     for client in clients:
         expect_equal(client.receive_outcome(), [SIZE] * WRITE_COUNT, "the byte counts")
 
@@ -51,8 +49,6 @@ def check_no_writer_starves(cluster):
     for index in range(2):
         write_file(f"{nodes[0]}/{index}", bytes(2 * SIZE))
     for index, node in enumerate(nodes):
-        clients[index].start_call(
-            count_continuous_writes, f"{node}/{1 - index}", f"{node}/{index}"
-        )
+        clients[index].start_call(count_continuous_writes, f"{node}/{1 - index}", f"{node}/{index}")
     counts = [client.receive_outcome() for client in clients]
     expect_true(20 * min(counts) >= max(counts), f"the numbers of writes are {counts}")

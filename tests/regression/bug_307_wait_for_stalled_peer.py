@@ -26,9 +26,7 @@ def check_growth_times_out(cluster, variant):
         stall_request_polls(cluster, "peer")
     else:
         os.kill(list_descendants(cluster.node_process_ids["peer"])[0], signal.SIGSTOP)
-    outcome = BackgroundCall(os.write, writer, b"new").receive_outcome(
-        4 * cluster.lease_seconds
-    )
+    outcome = BackgroundCall(os.write, writer, b"new").receive_outcome(4 * cluster.lease_seconds)
     expect_equal(outcome, "ETIMEDOUT", "the append")
     expect_equal(read_file(f"{node}/file"), b"old", "the contents")
 

@@ -72,9 +72,7 @@ def check_close_beside_stalled_reader(cluster):
 @register_case(wrong_result="the result of the append: 'EIO',", is_intermittent=True)
 def check_partly_stored_asynchronous_append(cluster):
     """The first parts fit into the write buffer, and a later one waits for the stalled LUN."""
-    (node,) = cluster.start_nodes(
-        "node", mount_options="io_timeout=5s", lease_seconds=20
-    )
+    (node,) = cluster.start_nodes("node", mount_options="io_timeout=5s", lease_seconds=20)
     flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT
     appender = get_outcome(os.open, f"{node}/file", flags)
     if isinstance(appender, str):

@@ -20,9 +20,7 @@ from system_calls import MIB
 
 
 def start_node_with_timeout(cluster):
-    return cluster.start_nodes("node", mount_options="io_timeout=3s", lease_seconds=20)[
-        0
-    ]
+    return cluster.start_nodes("node", mount_options="io_timeout=3s", lease_seconds=20)[0]
 
 
 def expect_timeout(function, *arguments):
@@ -32,9 +30,7 @@ def expect_timeout(function, *arguments):
 
 @register_case()
 def check_write_during_release(cluster):
-    descriptor = os.open(
-        f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT
-    )
+    descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, b"first")
     cluster.inject_fault("--stall")
     # The release starts when the lock is 2 s old.
@@ -96,9 +92,7 @@ def check_signal_interrupts_lock(cluster):
 
 @register_case()
 def check_stall_of_writes_only(cluster):
-    descriptor = os.open(
-        f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT
-    )
+    descriptor = os.open(f"{start_node_with_timeout(cluster)}/file", os.O_WRONLY | os.O_CREAT)
     cluster.inject_fault("--kind", "write", "--stall")
     os.write(descriptor, bytes(8192))
     expect_timeout(os.fsync, descriptor)
@@ -111,9 +105,7 @@ def check_stall_of_one_sector(cluster):
     peer = cluster.mount_node("peer")
     write_file(f"{peer}/file", b"data")
     sector = get_inode_sector(f"{peer}/file")
-    cluster.inject_fault(
-        "--initiator", "node", "--kind", "read", "--sectors", sector, "--stall"
-    )
+    cluster.inject_fault("--initiator", "node", "--kind", "read", "--sectors", sector, "--stall")
     outcome = BackgroundCall(os.stat, f"{node}/file").receive_outcome(10)
     cluster.clear_faults()
     expect_equal(outcome, "ETIMEDOUT", "stat")

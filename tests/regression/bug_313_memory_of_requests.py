@@ -18,12 +18,8 @@ def transfer_concurrently(is_write, descriptor):
     invoke_optional_syscall("io_setup", REQUEST_COUNT, ctypes.byref(context))
     fields = (int(is_write), descriptor, get_address(buffer), REQUEST_SIZE)
     control_block = ctypes.create_string_buffer(struct.pack("=16xH2xIQQ24x", *fields))
-    pointers = (ctypes.c_void_p * REQUEST_COUNT)(
-        *[ctypes.addressof(control_block)] * REQUEST_COUNT
-    )
-    assert (
-        invoke_syscall("io_submit", context, REQUEST_COUNT, pointers) == REQUEST_COUNT
-    )
+    pointers = (ctypes.c_void_p * REQUEST_COUNT)(*[ctypes.addressof(control_block)] * REQUEST_COUNT)
+    assert invoke_syscall("io_submit", context, REQUEST_COUNT, pointers) == REQUEST_COUNT
     events = ctypes.create_string_buffer(32 * REQUEST_COUNT)
     invoke_syscall("io_getevents", context, REQUEST_COUNT, REQUEST_COUNT, events, None)
     assert set(struct.iter_unpack("=16xq8x", events.raw)) == {(REQUEST_SIZE,)}
@@ -32,9 +28,7 @@ def transfer_concurrently(is_write, descriptor):
 def expect_bounded_memory(cluster, is_write):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{peer}/file", bytes(REQUEST_SIZE))
-    descriptor = os.open(
-        f"{node}/file", os.O_DIRECT | (os.O_WRONLY if is_write else os.O_RDONLY)
-    )
+    descriptor = os.open(f"{node}/file", os.O_DIRECT | (os.O_WRONLY if is_write else os.O_RDONLY))
     cluster.inject_fault("--stall", "--duration", "3s")
     transfer_concurrently(is_write, descriptor)
     status = read_file(f"/proc/{cluster.node_process_ids['node']}/status")

@@ -12,15 +12,11 @@ from system_calls import libc, raise_on_failure
 def watch_directory(node):
     in_create = 0x100
     path = os.fsencode(f"{node}/private")
-    raise_on_failure(
-        libc.inotify_add_watch(libc.inotify_init(), path, ctypes.c_uint32(in_create))
-    )
+    raise_on_failure(libc.inotify_add_watch(libc.inotify_init(), path, ctypes.c_uint32(in_create)))
 
 
 def inspect_program(node):
-    with subprocess.Popen(
-        f"{node}/program", stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    ) as cat:
+    with subprocess.Popen(f"{node}/program", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as cat:
         os.write(cat.stdin.fileno(), b"x")
         cat.stdout.read(1)
         os.open(f"/proc/{cat.pid}/mem", os.O_RDONLY)
@@ -35,8 +31,7 @@ def leave_directory(_node):
 
 
 CALLS = {
-    call.__name__: call
-    for call in (watch_directory, inspect_program, reopen_fifo, leave_directory)
+    call.__name__: call for call in (watch_directory, inspect_program, reopen_fifo, leave_directory)
 }
 
 
@@ -60,14 +55,10 @@ def call_as_user(variant, node):
 
 @register_case()
 def check_node_denies_fifo_without_kernel_checks(cluster):
-    [node] = cluster.start_nodes(
-        "node", mount_options="no_default_permissions", lease_seconds=20
-    )
+    [node] = cluster.start_nodes("node", mount_options="no_default_permissions", lease_seconds=20)
     options = cluster.run_command("findmnt", "--output", "FS-OPTIONS", node).stdout
     assert "default_permissions" not in options
     os.mkfifo(f"{node}/fifo", 0o600)
     client = cluster.start_client()
     client.run_call(set_user, 1000)
-    expect_equal(
-        client.get_outcome(os.open, f"{node}/fifo", os.O_RDWR), "EACCES", "the open"
-    )
+    expect_equal(client.get_outcome(os.open, f"{node}/fifo", os.O_RDWR), "EACCES", "the open")

@@ -13,9 +13,7 @@ GROUP_ID = 2000
 def open_after_dropping_group(path):
     name = bytearray(os.fsencode(path) + b"\0")
     ioring_op_openat, iosqe_async = 18, 16
-    entry = struct.pack(
-        "=BBHiQQ", ioring_op_openat, iosqe_async, 0, 0, 0, get_address(name)
-    )
+    entry = struct.pack("=BBHiQQ", ioring_op_openat, iosqe_async, 0, 0, 0, get_address(name))
     os.setgroups([GROUP_ID])
     run_io_uring_entry(entry)
     # An idle worker serves the next request too.
@@ -30,7 +28,5 @@ def check_dropped_group_gives_no_access(cluster):
     write_file(f"{node}/file", b"")
     os.chown(f"{node}/file", 0, GROUP_ID)
     os.chmod(f"{node}/file", 0o640)
-    outcome = cluster.start_client().get_outcome(
-        open_after_dropping_group, f"{node}/file"
-    )
+    outcome = cluster.start_client().get_outcome(open_after_dropping_group, f"{node}/file")
     expect_equal(outcome, "EACCES", "the open by io_uring")

@@ -15,16 +15,10 @@ def check_read_only_mount_is_kept(cluster, variant):
     os.mkdir(root)
     write_file(f"{raw}/scene", b"original")
     cluster.run_command("mount", "--bind", "--read-only", raw, raw).check_returncode()
-    client = cluster.start_client(
-        prefix=["unshare", "--mount"] if variant == "private" else []
-    )
+    client = cluster.start_client(prefix=["unshare", "--mount"] if variant == "private" else [])
     client.run_call(load_library, cluster.binary)
     client.run_call(os.chdir, mount)
     client.run_call(os.chroot, root)
-    outcome = client.get_outcome(
-        publish_files, ".", {"raw/scene": b"new", "tile": b"new"}
-    )
+    outcome = client.get_outcome(publish_files, ".", {"raw/scene": b"new", "tile": b"new"})
     expect_equal(read_file(f"{raw}/scene"), b"original", "the file beneath the mount")
-    expect_equal(
-        outcome, "EPERM" if variant == "private" else ["EXDEV", "ok"], "the batch"
-    )
+    expect_equal(outcome, "EPERM" if variant == "private" else ["EXDEV", "ok"], "the batch")

@@ -26,17 +26,9 @@ def start_batches(directory):
     set_user(1001)
     for _ in range(4):
         os.write(open_channel(directory), BATCH_HEADER)
-    fields = (
-        1,
-        open_channel(directory),
-        ctypes.addressof(BATCH_HEADER),
-        len(BATCH_HEADER),
-        0,
-    )
+    fields = (1, open_channel(directory), ctypes.addressof(BATCH_HEADER), len(BATCH_HEADER), 0)
     request = ctypes.create_string_buffer(struct.pack("16xH2xIQQq16x", *fields))
-    requests = (ctypes.c_void_p * WRITE_COUNT)(
-        *[ctypes.addressof(request)] * WRITE_COUNT
-    )
+    requests = (ctypes.c_void_p * WRITE_COUNT)(*[ctypes.addressof(request)] * WRITE_COUNT)
     context = ctypes.c_ulong()
     invoke_optional_syscall("io_setup", WRITE_COUNT, ctypes.byref(context))
     return invoke_syscall("io_submit", context, WRITE_COUNT, requests)
@@ -52,7 +44,5 @@ def check_other_users_close_releases_lock(cluster):
         client.start_call(start_batches, mount)
         # io_submit blocks once the background requests are used up.
         assert client.receive_outcome(timeout=10) in (WRITE_COUNT, "BLOCKED")
-    call = BackgroundCall(
-        fcntl.flock, os.open(f"{peer}/lock", os.O_RDONLY), fcntl.LOCK_EX
-    )
+    call = BackgroundCall(fcntl.flock, os.open(f"{peer}/lock", os.O_RDONLY), fcntl.LOCK_EX)
     expect_equal(call.receive_outcome(timeout=30), "ok", "the peer's flock")

@@ -19,6 +19,4 @@ def check_file_shrinks(cluster):
     outcome = get_outcome(run_io_uring_entry, entry)
     if outcome == "EINVAL":
         raise CaseSkipped("IORING_OP_FTRUNCATE needs Linux 6.9")
-    expect_equal(
-        (outcome, os.fstat(descriptor).st_size), (0, 100), "the result and the size"
-    )
+    expect_equal((outcome, os.fstat(descriptor).st_size), (0, 100), "the result and the size")

@@ -12,15 +12,11 @@ from system_calls import Mapping
 def kill_stopped_processes(cluster):
     """Kills the watchdog first, because it resumes itself and would invalidate the pages."""
     process_id = cluster.node_process_ids["node"]
-    signal_processes(
-        [*reversed(list_descendants(process_id)), process_id], signal.SIGKILL
-    )
+    signal_processes([*reversed(list_descendants(process_id)), process_id], signal.SIGKILL)
 
 
 @register_case("frozen")
-@register_case(
-    "killed", wrong_result="the mapping has the old data", is_intermittent=True
-)
+@register_case("killed", wrong_result="the mapping has the old data", is_intermittent=True)
 def check_page_after_takeover(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer")
     write_file(f"{peer}/file", b"old")
@@ -43,9 +39,7 @@ def check_page_after_restart(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{peer}/file", b"old")
     client = cluster.start_client()
-    descriptor = client.run_call(
-        os.open, f"{node}/file", os.O_RDWR if is_dirty else os.O_RDONLY
-    )
+    descriptor = client.run_call(os.open, f"{node}/file", os.O_RDWR if is_dirty else os.O_RDONLY)
     mapping = client.run_call(Mapping, descriptor, is_writable=is_dirty)
     assert client.run_call(Mapping.load_bytes, mapping, 0, 3) == b"old"
     if is_dirty:
@@ -55,9 +49,7 @@ def check_page_after_restart(cluster, variant):
     cluster.stop_node("node")
     cluster.mount_node("node")
     write_file(f"{peer}/file", b"new", "r+b")
-    expect_equal(
-        client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load"
-    )
+    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")
 
 
 def map_without_descriptor(cluster, path, size):
@@ -75,9 +67,7 @@ def expect_terminated_mapper(cluster, client, mapping):
     outcome = client.get_outcome(Mapping.load_bytes, mapping, 0, 3)
     expect_true(outcome in ("SIGBUS", "SIGKILL"), f"a load gives {outcome}")
     message = f'ended process {client.process_id} ("python'
-    expect_equal(
-        cluster.read_log("node").count(message), 1, "the number of log messages"
-    )
+    expect_equal(cluster.read_log("node").count(message), 1, "the number of log messages")
 
 
 @register_case("SIG_DFL", "SIG_IGN")
@@ -103,17 +93,11 @@ def check_restart_keeps_mapper_without_pages(cluster, variant):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", b"old")
     client, mapping = map_without_descriptor(cluster, f"{node}/file", 1 << 30)
-    children = list(
-        map(os.pidfd_open, list_descendants(cluster.node_process_ids["node"]))
-    )
+    children = list(map(os.pidfd_open, list_descendants(cluster.node_process_ids["node"])))
     cluster.signal_node("node", getattr(signal, variant))
     for child in children:
         select.select([child], [], [])
     cluster.stop_node("node", 0)
     cluster.mount_node("node")
-    expect_equal(
-        client.get_outcome(os.getpid), client.process_id, "a call by the mapper"
-    )
-    expect_equal(
-        client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load"
-    )
+    expect_equal(client.get_outcome(os.getpid), client.process_id, "a call by the mapper")
+    expect_equal(client.get_outcome(Mapping.load_bytes, mapping, 0, 3), "SIGBUS", "a load")

@@ -10,11 +10,7 @@ from harness import expect_true, get_outcome, register_case
 def check_one_holder(cluster, variant):
     roots = cluster.start_nodes("node", "peer", lease_seconds=20)
     (os.mkdir if variant == "directory" else os.mkfifo)(f"{roots[0]}/lock")
-    descriptors = [
-        os.open(f"{root}/lock", os.O_RDONLY | os.O_NONBLOCK) for root in roots
-    ]
+    descriptors = [os.open(f"{root}/lock", os.O_RDONLY | os.O_NONBLOCK) for root in roots]
     mode = fcntl.LOCK_EX | fcntl.LOCK_NB
-    outcomes = [
-        get_outcome(fcntl.flock, descriptor, mode) for descriptor in descriptors
-    ]
+    outcomes = [get_outcome(fcntl.flock, descriptor, mode) for descriptor in descriptors]
     expect_true(outcomes != ["ok", "ok"], "both nodes have the exclusive lock")

@@ -20,9 +20,7 @@ def check_semaphore_wakes_peer(cluster):
     call_semaphore_function("sem_init", mapping, 1, 0)
     waiter = cluster.start_client()
     descriptor = waiter.run_call(os.open, f"{peer}/semaphore", os.O_RDWR)
-    waiter.start_call(
-        call_semaphore_function, "sem_wait", waiter.run_call(Mapping, descriptor)
-    )
+    waiter.start_call(call_semaphore_function, "sem_wait", waiter.run_call(Mapping, descriptor))
     time.sleep(2)
     call_semaphore_function("sem_post", mapping)
     expect_equal(waiter.receive_outcome(5), "ok", "sem_wait")

@@ -15,9 +15,7 @@ def check_damaged_file_replaces_no_other(cluster, variant):
     peer = cluster.mount_node("peer")
     write_file(f"{writer}/t.png", b"old")
     descriptor = os.open(f"{writer}/t.png.tmp", os.O_WRONLY | os.O_CREAT, 0o644)
-    (block,) = (
-        entry.inode() for entry in os.scandir(writer) if entry.name == "t.png.tmp"
-    )
+    (block,) = (entry.inode() for entry in os.scandir(writer) if entry.name == "t.png.tmp")
     lun.zero_sectors(block * SECTORS_PER_BLOCK)
     get_outcome(os.write, descriptor, b"new")
     get_outcome(os.fsync, descriptor)

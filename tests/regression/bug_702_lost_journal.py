@@ -118,9 +118,7 @@ def check_chmod_beside_unwritable_leaf(cluster):
     lun = LunFile(cluster, lease_seconds=8)
     root = cluster.mount_node("node")
     leaf_sector = get_inode_sector(root) + 2
-    cluster.inject_fault(
-        "--kind", "caw", "--sectors", leaf_sector, "--skip", 1, "--fail"
-    )
+    cluster.inject_fault("--kind", "caw", "--sectors", leaf_sector, "--skip", 1, "--fail")
     write_file(f"{root}/t.png.tmp", b"draft")
     os.chmod(f"{root}/t.png.tmp", 0o444)
     cluster.stop_node("node", signal.SIGKILL)

@@ -16,13 +16,9 @@ def check_no_write_lands_after_takeover(cluster):
     cluster.mount_node("peer")
     write_file(f"{victim}/file", b"")
     sectors = f"{get_inode_sector(f'{victim}/file') + SECTORS_PER_BLOCK}-{1 << 30}"
-    cluster.inject_fault(
-        "--initiator", "victim", "--kind", "write", "--sectors", sectors, "--hold"
-    )
+    cluster.inject_fault("--initiator", "victim", "--kind", "write", "--sectors", sectors, "--hold")
     data = os.urandom(SECTOR_SIZE)
-    cluster.start_client().start_call(
-        write_file, f"{victim}/file", data * SECTORS_PER_BLOCK
-    )
+    cluster.start_client().start_call(write_file, f"{victim}/file", data * SECTORS_PER_BLOCK)
     wait_until(lambda: count_held_commands(cluster), "the write is held")
     cluster.pause_until_takeover("victim")
     cluster.inject_fault("--release")

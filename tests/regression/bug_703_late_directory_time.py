@@ -17,9 +17,7 @@ def check_time_is_stable_after_takeover(cluster):
     victim, peer = cluster.start_nodes("victim", "peer")
     os.mkdir(f"{peer}/tiles")
     sector = os.stat(f"{peer}/tiles").st_ino * SECTORS_PER_BLOCK + DIRECTORY_STATE_INDEX
-    cluster.inject_fault(
-        "--initiator", "victim", "--kind", "caw", "--sectors", sector, "--hold"
-    )
+    cluster.inject_fault("--initiator", "victim", "--kind", "caw", "--sectors", sector, "--hold")
     cluster.start_client().start_call(write_file, f"{victim}/tiles/tile", b"")
     wait_until(lambda: count_held_commands(cluster), "the update is held")
     cluster.pause_until_takeover("victim")
@@ -33,9 +31,7 @@ def check_time_is_stable_after_takeover(cluster):
 def check_updates_outnumber_journal_tickets(cluster, variant):
     """More threads create files in observed directories than a journal has transactions."""
     [mount] = cluster.start_nodes("node", lease_seconds=20)
-    paths = [
-        f"{mount}/{0 if variant == 'shared' else index}/{index}" for index in range(100)
-    ]
+    paths = [f"{mount}/{0 if variant == 'shared' else index}/{index}" for index in range(100)]
     for directory in map(os.path.dirname, paths):
         os.makedirs(directory, exist_ok=True)
         os.stat(directory)

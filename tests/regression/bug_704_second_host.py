@@ -47,19 +47,13 @@ def check_replaced_node_cannot_write(cluster, variant):
     cluster.inject_fault("--kind", "read,caw", "--latency", "2s")
     command_count = len(list_commands(trace))
     cluster.signal_node("first", signal.SIGCONT)
-    wait_until(
-        lambda: "and rejoins" in cluster.read_log("first"), "the first node is revoked"
-    )
+    wait_until(lambda: "and rejoins" in cluster.read_log("first"), "the first node is revoked")
     commands = list_commands(trace)[command_count:]
-    results = {
-        item["result"] for item in commands if item["kind"] in ("write", "drain")
-    }
+    results = {item["result"] for item in commands if item["kind"] in ("write", "drain")}
     expect_true("ok" not in results, "a late write or drain was executed")
     cluster.clear_faults()
 
     cluster.stop_node("second", signal.SIGKILL)
-    wait_until(
-        lambda: cluster.read_log("first").count("joined in slot") > 1, "it has rejoined"
-    )
+    wait_until(lambda: cluster.read_log("first").count("joined in slot") > 1, "it has rejoined")
     call.receive_outcome()
     write_file(f"{first}/after", b"data")

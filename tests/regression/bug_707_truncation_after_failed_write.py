@@ -64,16 +64,10 @@ def check_truncation_to_outdated_size(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     descriptor = os.open(f"{node}/file", getattr(os, variant) | os.O_CREAT)
     os.write(descriptor, b"old")
-    for peer_data, expected in (
-        (b"longer", b"lon"),
-        (b"s", b"s\0\0"),
-        (b"new", b"new"),
-    ):
+    for peer_data, expected in ((b"longer", b"lon"), (b"s", b"s\0\0"), (b"new", b"new")):
         write_file(f"{peer}/file", peer_data)
         os.ftruncate(descriptor, 3)
-        expect_equal(
-            read_file(f"{peer}/file"), expected, f"the contents after {peer_data}"
-        )
+        expect_equal(read_file(f"{peer}/file"), expected, f"the contents after {peer_data}")
 
 
 def append_records(path, count):

@@ -16,13 +16,9 @@ def check_inherited_lock(cluster):
     write_file(f"{root}/catalog", b"newer")
     for path in (cluster.directory, root, f"{root}/catalog"):
         pathlib.Path(path).chmod(0o777)
-    locker_id = cluster.start_process(
-        "flock", "lock", "-c", JOB, cwd=root, user=UNPRIVILEGED_ID
-    )
+    locker_id = cluster.start_process("flock", "lock", "-c", JOB, cwd=root, user=UNPRIVILEGED_ID)
     assert cluster.wait_for_exit(locker_id) == 0
     revoke_locks(cluster, "node")
     pathlib.Path(cluster.directory, "start").touch()
-    wait_until(
-        lambda: "finished" in cluster.read_log("processes"), "the job has finished"
-    )
+    wait_until(lambda: "finished" in cluster.read_log("processes"), "the job has finished")
     expect_equal(read_file(f"{peer}/catalog"), b"newer", "the catalog")

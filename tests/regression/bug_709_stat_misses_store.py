@@ -15,6 +15,4 @@ def check_store_advances_modification_time(cluster):
     for data in (b"one", b"two"):
         previous_time = os.stat(path).st_mtime_ns
         mapping.store_bytes(0, data)
-        expect_true(
-            os.stat(path).st_mtime_ns > previous_time, f"st_mtime misses {data}"
-        )
+        expect_true(os.stat(path).st_mtime_ns > previous_time, f"st_mtime misses {data}")

@@ -24,9 +24,7 @@ def expect_mount(cluster, name):
         raise
 
 
-@register_case(
-    wrong_result="replacement exited with 1: .*slots are live or quarantined"
-)
+@register_case(wrong_result="replacement exited with 1: .*slots are live or quarantined")
 def check_mount_under_new_name(cluster):
     quarantine_unused_slots(cluster)
     expect_mount(cluster, "replacement")

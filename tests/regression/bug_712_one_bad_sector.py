@@ -21,22 +21,16 @@ from lun_file import (
 
 @register_case("root", "subdirectory")
 def check_damaged_directory_times_fail_no_path(cluster, variant):
-    (root,) = cluster.start_nodes(
-        "node", mount_options="default_permissions", lease_seconds=20
-    )
+    (root,) = cluster.start_nodes("node", mount_options="default_permissions", lease_seconds=20)
     os.mkdir(f"{root}/tiles")
     write_file(f"{root}/tiles/0.png", b"synced")
     directory = root if variant == "root" else f"{root}/tiles"
     cluster.inject_fault("--sectors", get_inode_sector(directory) + 1, "--fail")
     peer = cluster.mount_node("peer", "default_permissions")
-    expect_equal(
-        get_outcome(read_file, f"{peer}/tiles/0.png"), b"synced", "the contents"
-    )
+    expect_equal(get_outcome(read_file, f"{peer}/tiles/0.png"), b"synced", "the contents")
     previous_time = os.stat(directory).st_mtime_ns
     write_file(f"{directory}/new", b"new")
-    expect_true(
-        os.stat(directory).st_mtime_ns > previous_time, "the time hides a change"
-    )
+    expect_true(os.stat(directory).st_mtime_ns > previous_time, "the time hides a change")
 
 
 @register_case()
@@ -79,9 +73,7 @@ def expect_holder_is_not_skipped(cluster, is_backup_refused, is_pool_unused):
     backup_sector, pool_offset = area_sector + 2, (area_sector + 8) * SECTOR_SIZE
     initial_pool_image = os.pread(lun.descriptor, SECTOR_SIZE, pool_offset)
     if is_backup_refused:
-        cluster.inject_fault(
-            "--initiator", "holder", "--sectors", backup_sector, "--fail"
-        )
+        cluster.inject_fault("--initiator", "holder", "--sectors", backup_sector, "--fail")
     holder = cluster.mount_node("holder")
     write_file(f"{cluster.mount_node('creator')}/file", b"synced")
     cluster.stop_node("creator")
@@ -101,9 +93,7 @@ def expect_holder_is_not_skipped(cluster, is_backup_refused, is_pool_unused):
 @register_case("refused_backup", "zeroed_backup")
 def check_holder_without_backup_is_not_skipped(cluster, variant):
     is_refused = variant == "refused_backup"
-    expect_holder_is_not_skipped(
-        cluster, is_backup_refused=is_refused, is_pool_unused=is_refused
-    )
+    expect_holder_is_not_skipped(cluster, is_backup_refused=is_refused, is_pool_unused=is_refused)
 
 
 @register_case()

@@ -18,16 +18,7 @@ def check_lock_of_dead_node(cluster):
     fcntl.flock(os.open(f"{peer}/lock", os.O_RDONLY), fcntl.LOCK_EX)
     for sectors in HEARTBEAT_SECTORS:
         delay = f"{cluster.lease_seconds * 500}ms"
-        cluster.inject_fault(
-            "--initiator",
-            "node",
-            "--kind",
-            "caw",
-            "--sectors",
-            sectors,
-            "--latency",
-            delay,
-        )
+        cluster.inject_fault("--initiator", "node", "--kind", "caw", "--sectors", sectors, "--latency", delay)
     cluster.signal_node("peer", signal.SIGKILL)
     start_time = time.monotonic()
     fcntl.flock(os.open(f"{node}/lock", os.O_RDONLY), fcntl.LOCK_EX)

@@ -19,14 +19,9 @@ def store_name_before_mapping(name, mapped_path):
     """Returns the address of `name`, which an unread page of the file `mapped_path` follows."""
     protection = mmap.PROT_READ | mmap.PROT_WRITE
     flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-    end = (
-        raise_on_failure(libc.mmap(None, 2 * PAGE_SIZE, protection, flags, -1, 0))
-        + PAGE_SIZE
-    )
+    end = raise_on_failure(libc.mmap(None, 2 * PAGE_SIZE, protection, flags, -1, 0)) + PAGE_SIZE
     file = os.open(mapped_path, os.O_RDONLY)
-    raise_on_failure(
-        libc.mmap(end, PAGE_SIZE, protection, mmap.MAP_PRIVATE | MAP_FIXED, file, 0)
-    )
+    raise_on_failure(libc.mmap(end, PAGE_SIZE, protection, mmap.MAP_PRIVATE | MAP_FIXED, file, 0))
     return ctypes.memmove(end - PAGE_SIZE // 2, name, len(name))
 
 
@@ -46,9 +41,7 @@ def check_other_caller_proceeds(cluster):
     calls = []
     for client in [cluster.start_client() for _ in range(WORKER_COUNT)]:
         directory = client.run_call(os.open, f"{node}/queued/job", os.O_PATH)
-        address = client.run_call(
-            store_name_before_mapping, b"name", f"{paused}/mapped"
-        )
+        address = client.run_call(store_name_before_mapping, b"name", f"{paused}/mapped")
         calls.append((client, directory, address))
     move_job(peer)
     cluster.signal_node("paused", signal.SIGSTOP)

@@ -20,6 +20,4 @@ def check_fsck_names_the_cause(cluster, variant):
     os.pwrite(lun.descriptor, old_image if is_reverted else bytes(SECTOR_SIZE), offset)
     output = cluster.run_tool("fsck", check=False).stdout
     assert "leaked_block" in output
-    expect_equal(
-        "lost write" in output, is_reverted, f"a lost write is named in {output!r}"
-    )
+    expect_equal("lost write" in output, is_reverted, f"a lost write is named in {output!r}")

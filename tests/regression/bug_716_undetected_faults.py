@@ -41,25 +41,18 @@ def check_statfs_omits_damaged_space(cluster):
             os.fsync(file)
     usage = os.statvfs(root)
     available_bytes = usage.f_bavail * usage.f_frsize
-    expect_true(
-        available_bytes < 8 << 20,
-        f"{available_bytes} bytes are free after a failed write",
-    )
+    expect_true(available_bytes < 8 << 20, f"{available_bytes} bytes are free after a failed write")
 
 
 @register_case()
 def check_sqlite_reports_a_lost_lock_as_io_error(cluster):
     node, peer = cluster.start_nodes("node", "peer")
     connection = sqlite3.connect(f"{node}/database", isolation_level=None)
-    connection.executescript(
-        "CREATE TABLE a (x); CREATE TABLE b (x); PRAGMA shrink_memory;"
-    )
+    connection.executescript("CREATE TABLE a (x); CREATE TABLE b (x); PRAGMA shrink_memory;")
     connection.executescript("BEGIN; SELECT * FROM a;")
     cluster.pause_until_takeover("node")
     cluster.resume_until_rejoin("node")
-    integrity = (
-        sqlite3.connect(f"{peer}/database").execute("PRAGMA integrity_check").fetchall()
-    )
+    integrity = sqlite3.connect(f"{peer}/database").execute("PRAGMA integrity_check").fetchall()
     assert integrity == [("ok",)]
     try:
         connection.execute("SELECT * FROM b")

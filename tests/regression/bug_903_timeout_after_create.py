@@ -12,9 +12,7 @@ def check_timed_out_create_has_no_effect(cluster):
     for skip_count in range(24):
         name = f"lock-{skip_count}"
         cluster.inject_fault("--initiator", "node", "--skip", skip_count, "--stall")
-        outcome = get_outcome(
-            os.open, f"{node}/{name}", os.O_CREAT | os.O_EXCL | os.O_WRONLY
-        )
+        outcome = get_outcome(os.open, f"{node}/{name}", os.O_CREAT | os.O_EXCL | os.O_WRONLY)
         cluster.clear_faults()
         expect_true(
             outcome != "ETIMEDOUT" or not os.path.exists(f"{peer}/{name}"),

@@ -22,9 +22,7 @@ def check_new_owner_changes_mode(cluster, variant):
     client, descriptor = open_as_user(cluster, f"{node}/file", getattr(os, variant))
     os.write(writer, b"unsynced")
     os.fchown(writer, USER_ID, 0)
-    expect_equal(
-        client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner"
-    )
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner")
 
 
 @register_case()
@@ -42,9 +40,7 @@ def check_new_owner_of_directory(cluster):
     os.mkdir(f"{peer}/directory")
     client, descriptor = open_as_user(cluster, f"{node}/directory", os.O_RDONLY)
     os.chown(f"{peer}/directory", USER_ID, 0)
-    expect_equal(
-        client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner"
-    )
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner")
 
 
 @register_case(wrong_result="fchmod by the owner: 'EPERM',")
@@ -54,6 +50,4 @@ def check_new_owner_after_write_only_creation(cluster):
     descriptor = client.run_call(os.open, f"{node}/file", os.O_WRONLY | os.O_CREAT)
     client.run_call(set_user, USER_ID)
     os.chown(f"{peer}/file", USER_ID, 0)
-    expect_equal(
-        client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner"
-    )
+    expect_equal(client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner")

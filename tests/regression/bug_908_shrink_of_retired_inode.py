@@ -15,11 +15,7 @@ def check_size_after_truncation(cluster):
     cluster.pause_until_takeover("node")
     cluster.resume_until_rejoin("node")
     descriptor = os.open(f"{node}/file", os.O_RDONLY)
-    expect_equal(
-        get_outcome(os.truncate, f"{peer}/file", 10_000), "ok", "the truncation"
-    )
+    expect_equal(get_outcome(os.truncate, f"{peer}/file", 10_000), "ok", "the truncation")
     sink = os.open(os.devnull, os.O_WRONLY)
-    expect_equal(
-        os.sendfile(sink, descriptor, 0, 50_000), 10_000, "the size for sendfile"
-    )
+    expect_equal(os.sendfile(sink, descriptor, 0, 50_000), 10_000, "the size for sendfile")
     expect_equal(os.lseek(descriptor, 0, os.SEEK_END), 10_000, "the size for lseek")

@@ -8,9 +8,7 @@ FILE_COUNT = 500
 
 
 def expect_two_writes_per_create(cluster, calls_stat):
-    [node] = cluster.start_nodes(
-        "node", mount_options="default_permissions", lease_seconds=120
-    )
+    [node] = cluster.start_nodes("node", mount_options="default_permissions", lease_seconds=120)
 
     def get_write_count():
         counters = cluster.get_json("fault", "--counters")["initiators"]["node"]
@@ -23,9 +21,7 @@ def expect_two_writes_per_create(cluster, calls_stat):
             os.path.exists(f"{node}/tiles/{index}")
         os.mknod(f"{node}/tiles/{index}")
     mean_count = (get_write_count() - start_count) / FILE_COUNT
-    expect_true(
-        mean_count < 3, f"a create takes {mean_count} compare-and-writes instead of 2"
-    )
+    expect_true(mean_count < 3, f"a create takes {mean_count} compare-and-writes instead of 2")
 
 
 @register_case()

@@ -13,6 +13,4 @@ def check_unmounted_directory_refuses_files(cluster):
     assert result.returncode == 0, result
     write_file(f"{mount}/before", b"data")
     detach_mount(mount)
-    expect_equal(
-        get_outcome(write_file, f"{mount}/after", b"data"), "EPERM", "a new file"
-    )
+    expect_equal(get_outcome(write_file, f"{mount}/after", b"data"), "EPERM", "a new file")

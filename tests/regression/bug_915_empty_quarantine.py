@@ -20,6 +20,4 @@ def check_evict_reports_empty_quarantine(cluster):
     cluster.stop_node("victim", signal.SIGKILL)
     output = cluster.run_tool("evict", "victim").stdout
     is_quarantined = cluster.list_slot_states("victim") == ["quarantined"]
-    expect_true(
-        ("in quarantine" in output) == is_quarantined, f"evict printed {output!r}"
-    )
+    expect_true(("in quarantine" in output) == is_quarantined, f"evict printed {output!r}")

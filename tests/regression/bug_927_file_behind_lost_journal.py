@@ -29,9 +29,7 @@ def check_repair_isolates_undecided_file(cluster):
     if get_outcome(read_file, path) != "EIO":
         raise CaseSkipped("the journal's backup decides the chmod")
     result = cluster.run_command(cluster.binary, "repair", path)
-    expect_equal(
-        result.returncode, 1, "the exit code during a possibly temporary medium error"
-    )
+    expect_equal(result.returncode, 1, "the exit code during a possibly temporary medium error")
     lun.zero_sectors(journal_sector)
     cluster.clear_faults()
     result = cluster.run_command(cluster.binary, "repair", path)
@@ -47,6 +45,4 @@ def check_repair_of_undecided_directory(cluster):
     if get_outcome(os.listdir, path) != "EIO":
         raise CaseSkipped("the journal's backup decides the chmod")
     result = cluster.run_command(cluster.binary, "repair", path)
-    expect_equal(
-        get_outcome(os.listdir, path), [], f"the listing after {result.stderr!r}"
-    )
+    expect_equal(get_outcome(os.listdir, path), [], f"the listing after {result.stderr!r}")

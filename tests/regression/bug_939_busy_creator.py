@@ -22,6 +22,4 @@ def check_append_beside_busy_creator(cluster):
         cluster.start_client().start_call(compute_on_last_cpu, path)
     wait_until(lambda: os.listdir(peer), "the file exists")
     time.sleep(1)
-    expect_equal(
-        get_outcome(write_file, f"{peer}/file", b"x", "ab"), "ok", "the append"
-    )
+    expect_equal(get_outcome(write_file, f"{peer}/file", b"x", "ab"), "ok", "the append")

@@ -28,11 +28,7 @@ def check_aio_write_before_equal_append(cluster, variant):
             write_data(submit_aio, descriptor, b"AA", 0, flags=RWF_APPEND)
 
         call = (write_data, submit_aio, descriptor, b"AA", 0)
-        expect_equal(
-            get_outcome(*call, on_submission=append_record),
-            2,
-            "the result of the write",
-        )
+        expect_equal(get_outcome(*call, on_submission=append_record), 2, "the result of the write")
         expect_equal(read_file(f"{peer}/{index}"), b"AA\0\0AA", "the contents")
 
 
@@ -41,6 +37,4 @@ def check_pwrite_of_untraceable_caller(cluster, variant):
     node, _ = start_node_and_peer(cluster, "untraceable_caller")
     descriptor = os.open(f"{node}/file", os.O_WRONLY | os.O_CREAT)
     GROWTH_CALLS[variant](descriptor, f"{node}/file")
-    expect_equal(
-        libc.pwrite(descriptor, b"AA", 2, ctypes.c_long(0)), 2, "the result of pwrite"
-    )
+    expect_equal(libc.pwrite(descriptor, b"AA", 2, ctypes.c_long(0)), 2, "the result of pwrite")

@@ -14,6 +14,4 @@ def check_read_succeeds(cluster):
     source = os.open(f"{node}/source", os.O_RDONLY | os.O_DIRECT)
     Mapping(os.open(f"{node}/mapped", os.O_RDWR)).store_bytes(0, b"DATA")
     assert read_file(f"{peer}/mapped") == b"DATA"
-    expect_equal(
-        get_outcome(read_asynchronously, submit_aio, source, 4, 0), b"data", "the read"
-    )
+    expect_equal(get_outcome(read_asynchronously, submit_aio, source, 4, 0), b"data", "the read")

@@ -19,9 +19,7 @@ def check_reads_succeed(cluster):
     outcomes = []
     for _ in range(10):
         mapping.store_bytes(0, b"DATA")
-        submit = functools.partial(
-            submit_aio, on_submission=lambda _: mapping.sync_pages()
-        )
+        submit = functools.partial(submit_aio, on_submission=lambda _: mapping.sync_pages())
         outcomes.append(get_outcome(read_asynchronously, submit, source, 4, 0))
     expect_equal(outcomes, [b"data"] * 10, "the results of the reads")
 
@@ -38,9 +36,7 @@ def check_read_beside_many_page_reads(cluster):
     source = os.open(f"{node}/source", os.O_RDONLY)
     mapping = Mapping(os.open(f"{node}/mapped", os.O_RDWR))
     mapping.store_bytes(0, b"DATA")
-    sparse = mmap.mmap(
-        os.open(f"{node}/sparse", os.O_RDONLY), size, prot=mmap.PROT_READ
-    )
+    sparse = mmap.mmap(os.open(f"{node}/sparse", os.O_RDONLY), size, prot=mmap.PROT_READ)
     sparse.madvise(mmap.MADV_RANDOM)
     cluster.inject_fault("--sectors", os.fstat(source).st_ino * 8, "--stall")
 

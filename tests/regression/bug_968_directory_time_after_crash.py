@@ -19,18 +19,12 @@ def check_surviving_rename_changes_the_time(cluster):
     write_file(f"{peer}/tiles/old", b"")
     before = os.stat(f"{peer}/tiles")
     sector = before.st_ino * SECTORS_PER_BLOCK + DIRECTORY_STATE_INDEX
-    cluster.inject_fault(
-        "--initiator", "victim", "--kind", "caw", "--sectors", sector, "--hold"
-    )
-    cluster.start_client().start_call(
-        os.rename, f"{victim}/tiles/old", f"{victim}/tiles/new"
-    )
+    cluster.inject_fault("--initiator", "victim", "--kind", "caw", "--sectors", sector, "--hold")
+    cluster.start_client().start_call(os.rename, f"{victim}/tiles/old", f"{victim}/tiles/new")
     wait_until(lambda: count_held_commands(cluster), "the update is held")
     # A commit that does not wait for the update completes in this time.
     time.sleep(1)
     cluster.stop_node("victim", signal.SIGKILL)
     cluster.wait_for_takeover("victim")
     has_new_time = os.stat(f"{peer}/tiles").st_mtime_ns != before.st_mtime_ns
-    expect_equal(
-        os.listdir(f"{peer}/tiles"), ["new" if has_new_time else "old"], "the listing"
-    )
+    expect_equal(os.listdir(f"{peer}/tiles"), ["new" if has_new_time else "old"], "the listing")

@@ -43,9 +43,7 @@ def check_position_after_pause(cluster, variant):
     descriptor = None
     if variant == "old_descriptor":
         descriptor = client.run_call(os.open, f"{root}/file", os.O_WRONLY)
-    expect_position_after_pause(
-        cluster, client, append_record, f"{root}/file", descriptor
-    )
+    expect_position_after_pause(cluster, client, append_record, f"{root}/file", descriptor)
 
 
 def append_after_delay(path):
@@ -75,9 +73,7 @@ def expect_append_within_limit(cluster, is_limit_set_before_open):
         client.run_call(*limit_call)
     descriptor = client.run_call(os.open, f"{root}/file", os.O_RDWR)
     client.run_call(*limit_call)
-    expect_position_after_pause(
-        cluster, client, append_record, f"{root}/file", descriptor
-    )
+    expect_position_after_pause(cluster, client, append_record, f"{root}/file", descriptor)
 
 
 @register_case()

@@ -55,16 +55,9 @@ def start_reads_and_drops(cluster):
 def check_read_beside_page_drop(cluster):
     client = start_reads_and_drops(cluster)
     is_blocked = client.receive_outcome(25) == "BLOCKED"
-    wait_channel = read_file(
-        f"/proc/{cluster.node_process_ids['reader']}/wchan"
-    ).decode()
-    expect_true(
-        not (is_blocked and "folio" in wait_channel),
-        f"the node waits in {wait_channel}",
-    )
-    expect_true(
-        not is_blocked or client.receive_outcome() == "ok", "the reads have not ended"
-    )
+    wait_channel = read_file(f"/proc/{cluster.node_process_ids['reader']}/wchan").decode()
+    expect_true(not (is_blocked and "folio" in wait_channel), f"the node waits in {wait_channel}")
+    expect_true(not is_blocked or client.receive_outcome() == "ok", "the reads have not ended")
 
 
 def expect_exit_after_kill(cluster, name):
@@ -73,9 +66,7 @@ def expect_exit_after_kill(cluster, name):
     deadline = time.monotonic() + 10
     while cluster.poll_process(node_id) is None and time.monotonic() < deadline:
         time.sleep(0.1)
-    expect_true(
-        cluster.poll_process(node_id) is not None, "the killed node has not exited"
-    )
+    expect_true(cluster.poll_process(node_id) is not None, "the killed node has not exited")
 
 
 @register_case()
@@ -104,20 +95,12 @@ def map_page(descriptor):
 def check_no_shared_mapping_without_resend(cluster):
     source = pathlib.Path(__file__).with_name("hidden_resend_flag.c")
     library = f"{cluster.directory}/hidden_resend_flag.so"
-    cluster.run_command(
-        "gcc", "-shared", "-fPIC", "-o", library, source
-    ).check_returncode()
-    (node,) = cluster.start_nodes(
-        "node", prefix=["env", f"LD_PRELOAD={library}"], lease_seconds=20
-    )
+    cluster.run_command("gcc", "-shared", "-fPIC", "-o", library, source).check_returncode()
+    (node,) = cluster.start_nodes("node", prefix=["env", f"LD_PRELOAD={library}"], lease_seconds=20)
     write_file(f"{node}/file", bytes(PAGE_SIZE))
     descriptor = os.open(f"{node}/file", os.O_RDWR)
-    expect_equal(
-        get_outcome(mmap.mmap, descriptor, PAGE_SIZE), "ENODEV", "a shared mapping"
-    )
-    expect_equal(
-        mmap.mmap(descriptor, PAGE_SIZE, mmap.MAP_PRIVATE)[0], 0, "a private mapping"
-    )
+    expect_equal(get_outcome(mmap.mmap, descriptor, PAGE_SIZE), "ENODEV", "a shared mapping")
+    expect_equal(mmap.mmap(descriptor, PAGE_SIZE, mmap.MAP_PRIVATE)[0], 0, "a private mapping")
 
 
 @register_case()
@@ -126,10 +109,7 @@ def check_kill_with_unanswered_reads(cluster):
     root, peer = cluster.start_nodes("reader", "peer", lease_seconds=20)
     write_file(f"{peer}/source", b"a" * PAGE_SIZE)
     write_file(f"{root}/target", bytes(PAGE_SIZE))
-    source, target = (
-        os.open(f"{root}/source", os.O_RDONLY),
-        os.open(f"{root}/target", os.O_RDWR),
-    )
+    source, target = os.open(f"{root}/source", os.O_RDONLY), os.open(f"{root}/target", os.O_RDWR)
     mapper = cluster.start_client()
     mapper_descriptor = mapper.run_call(os.open, f"{root}/target", os.O_RDWR)
     mapping = Mapping(target)
@@ -173,8 +153,6 @@ def check_crossed_reads(cluster):
     for index, client in enumerate(clients):
         write_file(target := f"{roots[index]}/target{index}", bytes(SIZE))
         cluster.start_client().start_call(map_repeatedly, target)
-        client.start_call(
-            read_into_foreign_mapping, f"{roots[1 - index]}/source", target
-        )
+        client.start_call(read_into_foreign_mapping, f"{roots[1 - index]}/source", target)
     for client in clients:
         expect_equal(client.receive_outcome(40), "ok", "the outcome of the reads")

@@ -29,19 +29,13 @@ def check_processes_exit_after_kill(cluster, variant):
     node_id = cluster.node_process_ids["node"]
     device = os.stat(f"/proc/{node_id}/root{mount}").st_dev
     process_ids = [node_id, *list_descendants(node_id)]
-    cluster.signal_node(
-        "node", signal.SIGKILL, includes_children=variant == "all_processes"
-    )
+    cluster.signal_node("node", signal.SIGKILL, includes_children=variant == "all_processes")
     deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
-    while (
-        process_ids := list_running_processes(process_ids)
-    ) and time.monotonic() < deadline:
+    while (process_ids := list_running_processes(process_ids)) and time.monotonic() < deadline:
         time.sleep(0.05)
     if process_ids:
         # Only an abort of the connection ends these processes.
         control = f"{cluster.directory}/connections"
         cluster.run_command("mount", "--mkdir", "-t", "fusectl", "fusectl", control)
-        pathlib.Path(
-            f"{control}/{os.major(device) << 20 | os.minor(device)}/abort"
-        ).write_text("1")
+        pathlib.Path(f"{control}/{os.major(device) << 20 | os.minor(device)}/abort").write_text("1")
     expect_equal(process_ids, [], "the running processes of the killed node")

@@ -78,12 +78,8 @@ class DelayedRead:
 
     def remove_pinned_page(self, *submit_call):
         """Returns the BackgroundCall of the read."""
-        self.cluster.inject_fault(
-            "--initiator", "peer", "--kind", "read", "--latency", "500ms"
-        )
-        call = BackgroundCall(
-            *submit_call, False, self.source, self.mapping.address, SIZE, 0
-        )
+        self.cluster.inject_fault("--initiator", "peer", "--kind", "read", "--latency", "500ms")
+        call = BackgroundCall(*submit_call, False, self.source, self.mapping.address, SIZE, 0)
         time.sleep(0.3)
         Mapping(self.target)
         return call
@@ -112,18 +108,12 @@ def check_read_with_queue_entry(cluster, variant):
 
 @register_case()
 def check_read_with_reused_iocb(cluster):
-    read, context, buffer = (
-        DelayedRead(cluster),
-        AioContext(),
-        ctypes.create_string_buffer(1),
-    )
+    read, context, buffer = (DelayedRead(cluster), AioContext(), ctypes.create_string_buffer(1))
     context.submit_transfer(False, read.source, ctypes.addressof(buffer), 1, 1)
     read.expect_stored_read(context.submit_transfer)
 
 
-@register_case(
-    "aio", wrong_result="the number of stored bytes: 0,", is_intermittent=True
-)
+@register_case("aio", wrong_result="the number of stored bytes: 0,", is_intermittent=True)
 def check_read_without_visible_arguments(cluster, variant):
     DelayedRead(cluster, variant).expect_stored_read(SUBMITTERS[variant])
 
@@ -185,18 +175,13 @@ def expect_stored_reads(cluster, use_target, variant="aio"):
         offset = (offset + 1) % offset_count
         call = (submit, False, source, mapping.address, size, offset)
         outcomes = (get_outcome(*call) for _ in range(20))
-        if (
-            outcome := next((value for value in outcomes if value != "EINTR"), None)
-        ) is None:
+        if (outcome := next((value for value in outcomes if value != "EINTR"), None)) is None:
             write_file(pause_path, b"")
             outcome = retry_after_eintr(*call)
             os.unlink(pause_path)
             pause_count += 1
         expect_equal(outcome, size, "the result of a read")
-        expect_true(
-            mapping.load_bytes(0, size) == data[offset : offset + size],
-            "a read is lost",
-        )
+        expect_true(mapping.load_bytes(0, size) == data[offset : offset + size], "a read is lost")
     return pause_count
 
 
@@ -211,14 +196,10 @@ def check_read_beside_writeback_and_mmap(cluster, variant):
     expect_stored_reads(cluster, write_back_and_map_repeatedly, variant)
 
 
-@register_case(
-    wrong_result="the number of reads that gave EINTR 20 times", is_intermittent=True
-)
+@register_case(wrong_result="the number of reads that gave EINTR 20 times", is_intermittent=True)
 def check_repeated_read_does_not_starve(cluster):
     """Bug 1180."""
-    pause_count = expect_stored_reads(
-        cluster, write_back_and_map_repeatedly, "io_uring"
-    )
+    pause_count = expect_stored_reads(cluster, write_back_and_map_repeatedly, "io_uring")
     expect_equal(pause_count, 0, "the number of reads that gave EINTR 20 times")
 
 
@@ -232,9 +213,7 @@ def check_large_read_into_mapping(cluster):
     target = os.open(f"{node}/target", os.O_RDWR | os.O_CREAT)
     os.ftruncate(target, size)
     mapping = Mapping(target, size)
-    outcome = get_outcome(
-        SUBMITTERS["io_uring"], False, source, mapping.address, size, 0
-    )
+    outcome = get_outcome(SUBMITTERS["io_uring"], False, source, mapping.address, size, 0)
     expect_equal(outcome, size, "the result of the read")
     mapping.sync_pages()
     expect_true(read_file(f"{node}/target") == data, "the target lacks the data")

@@ -31,10 +31,7 @@ def signal_processes(process_ids, signal_number):
 
 
 def list_mount_points():
-    return [
-        os.fsdecode(line.split()[1])
-        for line in read_file("/proc/self/mounts").splitlines()
-    ]
+    return [os.fsdecode(line.split()[1]) for line in read_file("/proc/self/mounts").splitlines()]
 
 
 def detach_mount(path):
@@ -58,9 +55,7 @@ class CaseCluster:
 
     def run_command(self, *command, timeout=120, **options):
         """Returns a CompletedProcess. `options` are those of subprocess.run, such as cwd or user."""
-        return self.launcher.run_command(
-            list(map(str, command)), options | {"timeout": timeout}
-        )
+        return self.launcher.run_command(list(map(str, command)), options | {"timeout": timeout})
 
     def start_process(self, *command, log_name="processes", **options):
         """Returns the process id."""
@@ -73,9 +68,7 @@ class CaseCluster:
 
     def wait_for_exit(self, process_id, timeout=90):
         wait_until(
-            lambda: self.poll_process(process_id) is not None,
-            f"{process_id} has exited",
-            timeout,
+            lambda: self.poll_process(process_id) is not None, f"{process_id} has exited", timeout
         )
         return self.poll_process(process_id)
 
@@ -99,35 +92,20 @@ class CaseCluster:
 
     def start_server(self, *arguments, size="2G", is_persistent=False):
         """A second call reuses the address, so the first server must have ended."""
-        storage = (
-            ["--data-directory", f"{self.directory}/lun"]
-            if is_persistent
-            else ["--memory"]
-        )
+        storage = ["--data-directory", f"{self.directory}/lun"] if is_persistent else ["--memory"]
         if self.options.reservations and "--reservations" not in arguments:
             arguments += ("--reservations",)
         address = (self.device or "127.0.0.1:0").removeprefix("tcp://")
         self.server_process_id, match = self.start_service(
-            *[
-                "disk-server",
-                r"(tcp://\S+)\n",
-                self.binary,
-                "disk-server",
-                "--listen",
-                address,
-            ],
+            *["disk-server", r"(tcp://\S+)\n", self.binary, "disk-server", "--listen", address],
             *["--size", size, "--threads", 2, *storage, *arguments],
         )
         self.device = match[1]
 
-    def create_volume(
-        self, size="2G", lease_seconds=4, server_arguments=(), mkfs_arguments=()
-    ):
+    def create_volume(self, size="2G", lease_seconds=4, server_arguments=(), mkfs_arguments=()):
         self.start_server(*server_arguments, size=size)
         self.lease_seconds = max(lease_seconds, self.options.min_lease_seconds)
-        self.run_tool(
-            "mkfs", "--lease-period", f"{self.lease_seconds}s", *mkfs_arguments
-        )
+        self.run_tool("mkfs", "--lease-period", f"{self.lease_seconds}s", *mkfs_arguments)
 
     def start_nodes(self, *names, mount_options="", prefix=(), **volume_settings):
         """Creates a volume, and returns the mount points of the nodes `names`."""
@@ -136,14 +114,10 @@ class CaseCluster:
 
     def run_tool(self, name, *arguments, check=True, timeout=120):
         """Runs `diskbound NAME DEVICE ARGUMENTS`, and returns a CompletedProcess."""
-        result = self.run_command(
-            self.binary, name, self.device, *arguments, timeout=timeout
-        )
+        result = self.run_command(self.binary, name, self.device, *arguments, timeout=timeout)
         if check and result.returncode != 0:
             output = result.stdout + result.stderr
-            raise RuntimeError(
-                f"{name} {arguments} exited with {result.returncode}: {output}"
-            )
+            raise RuntimeError(f"{name} {arguments} exited with {result.returncode}: {output}")
         return result
 
     def get_json(self, name, *arguments):
@@ -166,19 +140,9 @@ class CaseCluster:
         """Returns the mount point. `prefix` is a command such as unshare(1) that runs the node."""
         path = self.get_mount_point(name)
         os.makedirs(path, exist_ok=True)
-        mount_options = ",".join(
-            filter(None, ["rw", self.options.mount_options, mount_options])
-        )
+        mount_options = ",".join(filter(None, ["rw", self.options.mount_options, mount_options]))
         self.node_process_ids[name], _ = self.start_service(
-            *[
-                name,
-                r" mounted \S+ at ",
-                *prefix,
-                self.binary,
-                "mount",
-                self.device,
-                path,
-            ],
+            *[name, r" mounted \S+ at ", *prefix, self.binary, "mount", self.device, path],
             *["--foreground", "--node-name", name, "-o", mount_options],
             **process_options,
         )
@@ -200,16 +164,11 @@ class CaseCluster:
         return {name: self.stop_node(name) for name in list(self.node_process_ids)}
 
     def list_slot_states(self, name):
-        return [
-            slot["state"]
-            for slot in self.get_json("status")["nodes"]
-            if slot["name"] == name
-        ]
+        return [slot["state"] for slot in self.get_json("status")["nodes"] if slot["name"] == name]
 
     def wait_for_takeover(self, name):
         wait_until(
-            lambda: set(self.list_slot_states(name)) <= {"quarantined"},
-            f"{name} is taken over",
+            lambda: set(self.list_slot_states(name)) <= {"quarantined"}, f"{name} is taken over"
         )
 
     def pause_until_takeover(self, name):
@@ -218,9 +177,7 @@ class CaseCluster:
 
     def resume_until_rejoin(self, name):
         self.signal_node(name, signal.SIGCONT, includes_children=True)
-        wait_until(
-            lambda: "live" in self.list_slot_states(name), f"{name} has rejoined"
-        )
+        wait_until(lambda: "live" in self.list_slot_states(name), f"{name} has rejoined")
 
     def start_client(self, prefix=()):
         """Returns a RemoteClient. `prefix` is a command such as unshare(1) that runs it."""

@@ -17,10 +17,7 @@ def load_library(binary):
 
 def publish_files(directory, contents_by_path):
     """Replaces the files in one batch, and returns "ok" or the name of an errno for each."""
-    files = [
-        diskbound.File(path, data, replace=True)
-        for path, data in contents_by_path.items()
-    ]
+    files = [diskbound.File(path, data, replace=True) for path, data in contents_by_path.items()]
     with diskbound.Publisher(directory) as publisher:
         errors = publisher.publish_batch(files)
     return [errno.errorcode[error.errno] if error else "ok" for error in errors]

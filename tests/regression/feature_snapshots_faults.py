@@ -4,14 +4,7 @@ import itertools
 import os
 import signal
 
-from harness import (
-    expect_equal,
-    expect_true,
-    read_file,
-    register_case,
-    wait_until,
-    write_file,
-)
+from harness import expect_equal, expect_true, read_file, register_case, wait_until, write_file
 from snapshot_commands import expect_clean_volume, run_diskbound
 
 WINDOW_SIZE = 20
@@ -38,20 +31,14 @@ def count_logged_files(directory):
 def read_window(directory):
     """Checks that the files are those of one instant, and returns how many had been logged."""
     logged_count = count_logged_files(directory)
-    indexes = sorted(
-        int(name) for name in os.listdir(directory) if not name.endswith(".tmp")
-    )
+    indexes = sorted(int(name) for name in os.listdir(directory) if not name.endswith(".tmp"))
     windows = [
         list(range(max(logged_count - WINDOW_SIZE + removed, 0), logged_count + added))
         for added, removed in [(0, 0), (1, 0), (1, 1)]
     ]
-    expect_true(
-        indexes in windows, f"{directory} has {indexes} after {logged_count} files"
-    )
+    expect_true(indexes in windows, f"{directory} has {indexes} after {logged_count} files")
     for index in indexes:
-        expect_equal(
-            read_file(f"{directory}/{index}"), make_contents(index), f"file {index}"
-        )
+        expect_equal(read_file(f"{directory}/{index}"), make_contents(index), f"file {index}")
     return logged_count
 
 
@@ -71,23 +58,15 @@ def check_snapshots_are_instants_beside_a_failed_node(cluster, variant):
     def take_snapshot(name):
         target_count = count_logged_files(f"{writer}/p/writer") + 2 * WINDOW_SIZE
         wait_until(
-            lambda: count_logged_files(f"{writer}/p/writer") >= target_count,
-            "it has written",
+            lambda: count_logged_files(f"{writer}/p/writer") >= target_count, "it has written"
         )
         run_diskbound(cluster, "snapshot", "create", f"{peer}/p@{name}")
-        counts[name] = [
-            read_window(f"{peer}/p/.snapshots/{name}/{node}") for node in clients
-        ]
-        expect_true(
-            counts[name][1] >= target_count,
-            f"{name} lacks synced files: {counts[name]}",
-        )
+        counts[name] = [read_window(f"{peer}/p/.snapshots/{name}/{node}") for node in clients]
+        expect_true(counts[name][1] >= target_count, f"{name} lacks synced files: {counts[name]}")
 
     take_snapshot("healthy")
     # The victim has the lowest slot, so it is also the node that finishes deletions.
-    cluster.signal_node(
-        "victim", signal.SIGKILL if variant == "kill" else signal.SIGSTOP
-    )
+    cluster.signal_node("victim", signal.SIGKILL if variant == "kill" else signal.SIGSTOP)
     take_snapshot("failed")
     take_snapshot("deleted")
     run_diskbound(cluster, "snapshot", "delete", f"{writer}/p@deleted")
@@ -105,8 +84,6 @@ def check_snapshots_are_instants_beside_a_failed_node(cluster, variant):
         cluster.wait_for_exit(client.process_id)
 
     for name, expected in counts.items():
-        actual = [
-            read_window(f"{victim}/p/.snapshots/{name}/{node}") for node in clients
-        ]
+        actual = [read_window(f"{victim}/p/.snapshots/{name}/{node}") for node in clients]
         expect_equal(actual, expected, f"the files of the snapshot {name}")
     expect_clean_volume(cluster)

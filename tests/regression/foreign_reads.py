@@ -13,20 +13,13 @@ def expect_stored_read(cluster, use_target):
     node, other = cluster.start_nodes("node", "other", lease_seconds=20)
     write_file(f"{node}/source", b"x" * PAGE_SIZE)
     write_file(f"{node}/target", bytes(PAGE_SIZE))
-    source, target = (
-        os.open(f"{other}/source", os.O_RDWR),
-        os.open(f"{node}/target", os.O_RDWR),
-    )
+    source, target = os.open(f"{other}/source", os.O_RDWR), os.open(f"{node}/target", os.O_RDWR)
     mapping = Mapping(target)
     mapping.store_bytes(0, bytes(PAGE_SIZE))
     cluster.inject_fault("--initiator", "other", "--kind", "read", "--latency", "1s")
-    call = BackgroundCall(
-        transfer_synchronously, False, source, mapping.address, PAGE_SIZE, 0
-    )
+    call = BackgroundCall(transfer_synchronously, False, source, mapping.address, PAGE_SIZE, 0)
     time.sleep(0.5)
     use_target(target)
     assert call.receive_outcome() == PAGE_SIZE
     mapping.sync_pages()
-    expect_equal(
-        read_file(f"{node}/target").count(b"x"), PAGE_SIZE, "the stored byte count"
-    )
+    expect_equal(read_file(f"{node}/target").count(b"x"), PAGE_SIZE, "the stored byte count")

@@ -29,9 +29,7 @@ def register_case(*variants, wrong_result=None, is_intermittent=False):
 
     `wrong_result` and `is_intermittent` make the case an ExpectedFailure.
     """
-    expected_failure = (
-        ExpectedFailure(wrong_result, is_intermittent) if wrong_result else None
-    )
+    expected_failure = ExpectedFailure(wrong_result, is_intermittent) if wrong_result else None
 
     def add_cases(function):
         bug_id = function.__module__.split("_")[1]
@@ -52,10 +50,7 @@ def expect_true(condition, description):
 
 
 def expect_equal(actual, expected, description):
-    expect_true(
-        actual == expected,
-        f"{description}: {actual!r:.300}, expected {expected!r:.300}",
-    )
+    expect_true(actual == expected, f"{description}: {actual!r:.300}, expected {expected!r:.300}")
 
 
 def get_outcome(function, *arguments, **keywords):

@@ -30,15 +30,11 @@ class LunFile:
 
     def read_record_body(self, sector):
         header_size = 40
-        return os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE)[
-            header_size:
-        ]
+        return os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE)[header_size:]
 
     def find_backup_area(self):
         """Returns the sector of the root inode's mirror, which the other backups follow."""
-        return int.from_bytes(
-            os.pread(self.descriptor, 6, BACKUP_AREA_FIELD_OFFSET), "little"
-        )
+        return int.from_bytes(os.pread(self.descriptor, 6, BACKUP_AREA_FIELD_OFFSET), "little")
 
     def find_first_journal(self):
         return self.find_first_record(JOURNAL_RECORD_TYPE)
@@ -53,23 +49,15 @@ class LunFile:
     def list_key_sectors(self):
         """Returns the key lists that a node has written."""
         # The allocation id is 0, and the body starts with its type and a small incarnation.
-        pattern = re.compile(
-            b".{8}\0{8}.{24}%c[^\0]\0{3}" % KEY_LIST_RECORD_TYPE, re.DOTALL
-        )
+        pattern = re.compile(b".{8}\0{8}.{24}%c[^\0]\0{3}" % KEY_LIST_RECORD_TYPE, re.DOTALL)
         return [
             sector
             for sector in range(os.fstat(self.descriptor).st_size // SECTOR_SIZE)
-            if pattern.match(
-                os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE)
-            )
+            if pattern.match(os.pread(self.descriptor, SECTOR_SIZE, sector * SECTOR_SIZE))
         ]
 
     def zero_sectors(self, first_sector, sector_count=1):
-        os.pwrite(
-            self.descriptor,
-            bytes(sector_count * SECTOR_SIZE),
-            first_sector * SECTOR_SIZE,
-        )
+        os.pwrite(self.descriptor, bytes(sector_count * SECTOR_SIZE), first_sector * SECTOR_SIZE)
 
 
 def get_inode_sector(path):

@@ -30,7 +30,4 @@ def fill_volume(root):
 
 def free_volume(root):
     os.unlink(f"{root}/filler")
-    wait_until(
-        lambda: os.statvfs(root).f_bavail > os.statvfs(root).f_blocks / 2,
-        "space is free",
-    )
+    wait_until(lambda: os.statvfs(root).f_bavail > os.statvfs(root).f_blocks / 2, "space is free")

@@ -16,11 +16,7 @@ def run_with_mount_helpers(cluster, script, *arguments):
     directory = pathlib.Path(cluster.directory)
     for name in ("sbin", "mnt"):
         (directory / name).mkdir(exist_ok=True)
-    for name in (
-        "mount.diskbound",
-        "umount.fuse.diskbound",
-        "umount.fuseblk.diskbound",
-    ):
+    for name in ("mount.diskbound", "umount.fuse.diskbound", "umount.fuseblk.diskbound"):
         text = (PACKAGING_DIRECTORY / name.replace("fuseblk", "fuse")).read_text()
         helper = directory / "sbin" / name
         helper.write_text(text.replace("@PREFIX@/bin/diskbound", str(cluster.binary)))
@@ -43,9 +39,7 @@ def list_start_commands(cluster, settings, extra_lines=""):
     config_path.write_text("\n".join([*assignments, extra_lines]))
     unit = (PACKAGING_DIRECTORY / "systemd/diskbound@.service").read_text()
     commands = []
-    for may_fail, line in re.findall(
-        r"^ExecStart(?:Pre)?=(-?)(.*)", unit, re.MULTILINE
-    ):
+    for may_fail, line in re.findall(r"^ExecStart(?:Pre)?=(-?)(.*)", unit, re.MULTILINE):
         script = line.replace("$$", "$").replace("@PREFIX@/bin/diskbound", '"$0"')
         script = script.replace("/etc/diskbound/%i.conf", str(config_path))
         shell = ["sh", "-c", script + (" || true" if may_fail else ""), cluster.binary]
@@ -65,8 +59,6 @@ def start_service(cluster, settings, extra_lines="", **options):
 def create_service_mount_point(cluster):
     """Returns a directory on a tmpfs, because the service makes it immutable."""
     root = f"{cluster.directory}/root"
-    cluster.run_command(
-        "mount", "--mkdir", "-t", "tmpfs", "tmpfs", root
-    ).check_returncode()
+    cluster.run_command("mount", "--mkdir", "-t", "tmpfs", "tmpfs", root).check_returncode()
     os.mkdir(f"{root}/mnt")
     return f"{root}/mnt"

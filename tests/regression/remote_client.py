@@ -72,9 +72,7 @@ def serve_calls(socket_path):
 def start_remote_client(cluster, prefix):
     with connection.Listener(f"{cluster.directory}/client.socket") as listener:
         program = pathlib.Path(__file__).resolve()
-        process_id = cluster.start_process(
-            *prefix, sys.executable, "-B", program, listener.address
-        )
+        process_id = cluster.start_process(*prefix, sys.executable, "-B", program, listener.address)
         channel = listener.accept()
     channel.send(sys.path)
     return RemoteClient(cluster, process_id, channel)

@@ -15,17 +15,8 @@ def run_restore(cluster, root, *options, prefix=(), hook=None, **process_options
     if hook:
         library = f"{cluster.directory}/call_hook.so"
         source = pathlib.Path(__file__).with_name("call_hook.c")
-        assert (
-            cluster.run_command(
-                "cc", "-shared", "-fPIC", "-o", library, source
-            ).returncode
-            == 0
-        )
-        prefix = [
-            "env",
-            f"LD_PRELOAD={library}",
-            "ASAN_OPTIONS=verify_asan_link_order=0",
-        ]
+        assert cluster.run_command("cc", "-shared", "-fPIC", "-o", library, source).returncode == 0
+        prefix = ["env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"]
         prefix += [f"HOOKED_CALL={hook[0]}", f"HOOK_COMMAND={hook[1]}"]
     paths = f"{cluster.directory}/backup/tiles", f"{root}/tiles"
     return cluster.run_command(
@@ -46,21 +37,14 @@ def create_directory(cluster):
 
 
 def create_backup(cluster, root):
-    assert (
-        cluster.run_command("cp", "-a", root, f"{cluster.directory}/backup").returncode
-        == 0
-    )
+    assert cluster.run_command("cp", "-a", root, f"{cluster.directory}/backup").returncode == 0
 
 
 def damage_and_repair(cluster, root, record_index):
     sector = get_inode_sector(f"{root}/tiles") + record_index
     cluster.inject_fault("--fail", "--sectors", sector)
-    assert [item["path"] for item in cluster.get_json("scrub")["problems"]] == [
-        "/tiles"
-    ]
-    assert (
-        cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0
-    )
+    assert [item["path"] for item in cluster.get_json("scrub")["problems"]] == ["/tiles"]
+    assert cluster.run_command(cluster.binary, "repair", f"{root}/tiles").returncode == 0
 
 
 def damage_block(cluster, path, description_part="offset"):
@@ -70,10 +54,7 @@ def damage_block(cluster, path, description_part="offset"):
         sector = inode_sector + block_index * SECTORS_PER_BLOCK
         cluster.inject_fault("--fail", "--kind", "read", "--sectors", sector)
         for problem in cluster.get_json("scrub")["problems"]:
-            if (
-                path.endswith(problem["path"])
-                and description_part in problem["description"]
-            ):
+            if path.endswith(problem["path"]) and description_part in problem["description"]:
                 return sector
         cluster.clear_faults()
     raise RuntimeError(f"no such block of {path} follows its inode")
@@ -90,12 +71,7 @@ def describe_tree(top):
             linked_paths = paths_by_inode.setdefault(status.st_ino, set())
             linked_paths.add(relative_path)
             entries[relative_path] = (
-                *(
-                    oct(status.st_mode),
-                    status.st_uid,
-                    status.st_gid,
-                    status.st_mtime_ns,
-                ),
+                *(oct(status.st_mode), status.st_uid, status.st_gid, status.st_mtime_ns),
                 *(status.st_rdev, linked_paths, get_outcome(os.readlink, path)),
                 {
                     key: os.getxattr(path, key, follow_symlinks=False)

@@ -85,9 +85,7 @@ def run_case(name, options):
             os._exit(0)
     try:
         verdict, reason = "ERROR", f"timeout after {options.timeout} s"
-        while time.monotonic() - start_time < options.timeout and not receiver.poll(
-            0.1
-        ):
+        while time.monotonic() - start_time < options.timeout and not receiver.poll(0.1):
             if (status := os.waitpid(child_id, os.WNOHANG))[0] != 0:
                 reason = f"the case exited with {os.waitstatus_to_exitcode(status[1])}"
                 break
@@ -96,11 +94,7 @@ def run_case(name, options):
         if options.verbose or verdict in ("FAIL", "ERROR"):
             for path in sorted(pathlib.Path(directory).glob("*.log")):
                 lines = path.read_text(errors="replace").splitlines()
-                print(
-                    f"== {path.name}",
-                    *lines[-200 if options.verbose else -12 :],
-                    sep="\n",
-                )
+                print(f"== {path.name}", *lines[-200 if options.verbose else -12 :], sep="\n")
         print(f"{verdict:5} {name} {time.monotonic() - start_time:.1f} s {reason}")
     finally:
         remove_cluster(directory)
@@ -109,24 +103,14 @@ def run_case(name, options):
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "prefixes", nargs="*", help="of case names, such as 101; default: all"
-    )
+    parser.add_argument("prefixes", nargs="*", help="of case names, such as 101; default: all")
     parser.add_argument("--case", help="the exact name of the only case to run")
-    parser.add_argument(
-        "--list", action="store_true", help="print the names of the cases"
-    )
+    parser.add_argument("--list", action="store_true", help="print the names of the cases")
     parser.add_argument("--binary", type=os.path.abspath, default=BINARY)
-    parser.add_argument(
-        "--control", action="store_true", help="omit the trigger, if supported"
-    )
+    parser.add_argument("--control", action="store_true", help="omit the trigger, if supported")
     parser.add_argument("-o", "--mount-options", default="", help="for every node")
-    parser.add_argument(
-        "--reservations", action="store_true", help="for every disk server"
-    )
-    parser.add_argument(
-        "--min-lease-seconds", type=int, default=0, help="for slow machines"
-    )
+    parser.add_argument("--reservations", action="store_true", help="for every disk server")
+    parser.add_argument("--min-lease-seconds", type=int, default=0, help="for slow machines")
     parser.add_argument("--timeout", type=float, default=300, help="seconds per case")
     parser.add_argument("--verbose", action="store_true", help="always print the logs")
     options = parser.parse_intermixed_args()
@@ -141,11 +125,7 @@ def main():
         for path in sorted(DIRECTORY.glob(f"{prefix}_{pattern}")):
             importlib.import_module(path.stem)
     prefixes = tuple(options.prefixes or [""])
-    names = [
-        name
-        for name in CASES
-        if name.startswith(prefixes) and options.case in (None, name)
-    ]
+    names = [name for name in CASES if name.startswith(prefixes) and options.case in (None, name)]
     if options.list:
         for name in names:
             print(name + (".expected_failure" if CASES[name].expected_failure else ""))

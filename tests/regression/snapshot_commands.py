@@ -10,9 +10,7 @@ from harness import expect_equal, read_file
 def run_diskbound(cluster, *arguments, **options):
     """Returns the standard output of a command that must succeed."""
     result = cluster.run_command(cluster.binary, *arguments, **options)
-    expect_equal(
-        result.returncode, 0, f"the exit code of {arguments} ({result.stderr.strip()})"
-    )
+    expect_equal(result.returncode, 0, f"the exit code of {arguments} ({result.stderr.strip()})")
     return result.stdout
 
 
@@ -32,16 +30,11 @@ def read_tree(directory):
         if stat.S_ISLNK(status.st_mode):
             fields.append(os.readlink(entry.path))
         else:
-            fields.append(
-                {name: os.getxattr(entry, name) for name in os.listxattr(entry)}
-            )
+            fields.append({name: os.getxattr(entry, name) for name in os.listxattr(entry)})
         if stat.S_ISREG(status.st_mode):
             fields.append(hashlib.sha256(read_file(entry.path)).hexdigest())
         elif stat.S_ISDIR(status.st_mode):
-            tree |= {
-                f"{entry.name}/{path}": value
-                for path, value in read_tree(entry).items()
-            }
+            tree |= {f"{entry.name}/{path}": value for path, value in read_tree(entry).items()}
         tree[entry.name] = fields
     return tree
 
@@ -49,6 +42,4 @@ def read_tree(directory):
 def expect_clean_volume(cluster):
     cluster.stop_nodes()
     result = cluster.run_tool("fsck", "--verify-data", check=False)
-    expect_equal(
-        result.returncode, 0, f"the exit code of fsck ({result.stdout.strip()})"
-    )
+    expect_equal(result.returncode, 0, f"the exit code of fsck ({result.stdout.strip()})")

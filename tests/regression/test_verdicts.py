@@ -28,10 +28,7 @@ SCENARIOS = [
 def run_main(runner, *arguments):
     """Returns the first word of the output, and the exit code."""
     output = io.TextIOWrapper(io.BytesIO(), write_through=True)
-    with (
-        mock.patch.object(sys, "argv", ["runner", *arguments]),
-        contextlib.redirect_stdout(output),
-    ):
+    with mock.patch.object(sys, "argv", ["runner", *arguments]), contextlib.redirect_stdout(output):
         try:
             exit_code = runner.main() or 0
         except SystemExit as error:
@@ -62,12 +59,7 @@ def run_coherence_case(size, is_intermittent):
 class VerdictTest(unittest.TestCase):
     @unittest.skipUnless(os.geteuid() == 0, "requires root")
     def test_regression_runner(self):
-        exit_codes = {
-            "XFAIL": 0,
-            "FAIL": 1,
-            "XPASS": 1,
-            "NOREPRO": run_regressions.SKIP_EXIT_CODE,
-        }
+        exit_codes = {"XFAIL": 0, "FAIL": 1, "XPASS": 1, "NOREPRO": run_regressions.SKIP_EXIT_CODE}
         for size, is_intermittent, verdict in SCENARIOS:
             with self.subTest(size=size, is_intermittent=is_intermittent):
                 result = run_regression_case(size, is_intermittent)
@@ -75,12 +67,8 @@ class VerdictTest(unittest.TestCase):
 
     @unittest.skipUnless(os.geteuid() == 0, "requires root")
     def test_control_run_expects_no_failure(self):
-        self.assertEqual(
-            run_regression_case(CORRECT_SIZE, False, "--control"), ("PASS", 0)
-        )
-        self.assertEqual(
-            run_regression_case(WRONG_SIZE, False, "--control"), ("FAIL", 1)
-        )
+        self.assertEqual(run_regression_case(CORRECT_SIZE, False, "--control"), ("PASS", 0))
+        self.assertEqual(run_regression_case(WRONG_SIZE, False, "--control"), ("FAIL", 1))
 
     def test_coherence_runner(self):
         exit_codes = {"XFAIL": 0, "FAIL": 1, "XPASS": 1, "NOREPRO": 0}

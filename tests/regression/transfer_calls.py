@@ -22,9 +22,7 @@ def transfer_synchronously(is_write, descriptor, address, size, offset, flags=0)
     """Calls pwritev2 or preadv2, with the parameters of submit_aio."""
     vector = (ctypes.c_size_t * 2)(address, size)
     function = libc.pwritev2 if is_write else libc.preadv2
-    return raise_on_failure(
-        function(descriptor, vector, 1, ctypes.c_long(offset), flags)
-    )
+    return raise_on_failure(function(descriptor, vector, 1, ctypes.c_long(offset), flags))
 
 
 SUBMITTERS = {

@@ -117,7 +117,7 @@ def check_file_limit_and_invalid_arguments(cluster):
 
 @register_case()
 def check_root_keeps_a_reserve(cluster):
-    (root,) = cluster.start_nodes("node", size="1500M")
+    (root,) = cluster.start_nodes("node", size="1500M", lease_seconds=20)
     os.chmod(cluster.directory, 0o755)
     os.chmod(root, 0o777)
     client = cluster.start_client()

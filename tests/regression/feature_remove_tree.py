@@ -62,7 +62,7 @@ def check_removed_tree_is_freed(cluster, variant):
 
 @register_case()
 def check_snapshot_keeps_a_removed_tree(cluster):
-    (root,) = cluster.start_nodes("node")
+    (root,) = cluster.start_nodes("node", lease_seconds=20)
     run_diskbound(cluster, "project", "create", f"{root}/p")
     create_tree(f"{root}/p/t")
     expected = read_tree(f"{root}/p")

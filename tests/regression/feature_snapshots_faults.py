@@ -4,7 +4,14 @@ import itertools
 import os
 import signal
 
-from harness import expect_equal, expect_true, read_file, register_case, wait_until, write_file
+from harness import (
+    expect_equal,
+    expect_true,
+    read_file,
+    register_case,
+    wait_until,
+    write_file,
+)
 from snapshot_commands import expect_clean_volume, run_diskbound
 
 WINDOW_SIZE = 20

@@ -174,6 +174,18 @@ An independent model tester reviewed the changes of existing tests up to c64ab16
 | change | verdict |
 | --- | --- |
 | `StalledFollowerDelaysNoAppend` lets `fsync` wait for a lease period | Weaker, and accepted: [bug 1901](bug-1901-follower-sizes.md) needs that recall. Appends keep their limit. |
-| The mutant `shrink_recalls_followers` removes two guards | **Weaker, and not restored.** No mutant covers `shrink_change_count > pushed_change_count` alone. That needs a test of a push without durability after a shrink. |
-| The comparison with ext4 accepts any error where ext4 gives `EPERM` | **Too loose, and not yet tightened:** it would accept `EIO`. |
+| The mutant `shrink_recalls_followers` removes two guards | Weaker, and since split. Neither guard is redundant: one covers the background push of a shrink, and the other a truncation that extends. Each has a test and a mutant. |
+| The comparison with ext4 accepts any error where ext4 gives `EPERM` | Too loose, and since limited to `EACCES`. In 10,000 random calls, all 238 differences were that error. |
 | `restore` keeps ACLs, `RENAME_WHITEOUT` succeeds, and `scrub` writes its result | Accepted: these are new features, with tests of their own. |
+
+## Before release 0.4.0
+
+| change | verdict |
+| --- | --- |
+| The simulator accepts a timeout of `F_GETLK` beside a delegation without read leases | Accepted. The old check assumed that only a read lease allows a delegation, but the head of a lock queue has taken one since 97a948ee. The new one requires a fault of the holder within 4 s of its request. |
+| `LongStreamYieldsAfterItsTurn` allows 4.3 s instead of 2.8 | Stricter: it starts 0.8 s later, writes for 0.8 s longer, and now bounds the turn. |
+| `SlowAppenderKeepsTheLock…` limits only writes whose open took the lock | Accepted. The others queue by design, and the test now requires exactly one acquisition per append. |
+| Fixed seeds run in tests of 10, and two timeouts are longer | As strict: the seeds are the same, and those timeouts only detect hangs. |
+| The histories keep their LUN on a tmpfs | Accepted. It removes latency that the tests did not control, and changes no fault or assertion. |
+| `permission_check_adds_no_read` compares the mode of 100 opens | Stricter: the sum had tolerated another read in 49 of 50. |
+| Two tests of late commands fix whether the LUN has admitted the command | As strict. An abort may execute an admitted command, but only before the fence. |

@@ -182,10 +182,9 @@ def compare_random_calls(local, mounts, variant):
         umask = generator.choice([0, 0o022, 0o077, generator.randrange(0o1000)])
         mount, peer = generator.sample(mounts, 2)
         outcomes = run_in_child([local, mount], caller, umask, call)
-        if variant == "flags":
-            # The kernel makes its other checks before the node can refuse a call with EPERM.
-            outcomes = ["EPERM" if outcomes[0] == "EPERM" and str(outcome)[0] == "E" else outcome
-                        for outcome in outcomes]  # fmt: skip
+        # The kernel checks the mode before the node can refuse a call because of a flag.
+        if variant == "flags" and outcomes == ["EPERM", "EACCES"]:
+            outcomes[1] = "EPERM"
         description = f"step {step}: {call} by {caller} with umask {umask:o}"
         expect_equal(outcomes[1], outcomes[0], description)
         for name in set(FILE_NAMES + DIRECTORY_NAMES).intersection(call):

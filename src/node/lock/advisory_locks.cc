@@ -298,6 +298,12 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
       break;
     }
   }
+  // The request has ended the delegation without a commit. If it stayed listed, peers would wait
+  // for the takeover of a failed waiter.
+  if (HasErrorKind(status, ErrorKind::kLockHeld) && state->delegation_key &&
+      state->delegation == LockMode::kUnlocked) {
+    StartRelease(state, [](LockTable& /*table*/) {});
+  }
   if (const auto requester = requesters_.find(request.handle);
       status && requester != requesters_.end() && request.range.mode > state->delegation) {
     requester->second.has_had_lock = true;

@@ -139,6 +139,33 @@ TEST_P(FollowerTest, TruncationLowersTheAvailableSizeBeforeItReturns) {
   EXPECT_EQ(GetAvailableSize(), 10);
 }
 
+TEST_P(FollowerTest, ExtendingTruncationRaisesTheAvailableSizeBeforeItReturns) {
+  const uint64_t size = AppendRecords() + kRecordSize;
+  ASSERT_OK(Run(Truncate(second_, size)));
+  EXPECT_EQ(GetAvailableSize(), size);
+}
+
+// The truncation's own push is held, so the background push replaces it.
+TEST_P(FollowerTest, BackgroundPushOfAShrinkRecallsTheFollower) {
+  AppendRecords();
+  bool is_push_held = false;
+  size_t request_swap_count = 0;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    if (ReadStoredInode().size == 10) {
+      plan.is_held = command.kind == Command::Kind::kRead && IsInKeyTable(command) &&
+                     !std::exchange(is_push_held, true);
+      request_swap_count += command.kind == Command::Kind::kCompareAndWrite &&
+                            command.sector == GetFirstRequestAddress().sector;
+    }
+  });
+  const auto truncation = world_.Start(process_, Truncate(second_, 10));
+  world_.RunFor(2 * kHeartbeatInterval);
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  EXPECT_FALSE(truncation->has_value());
+  EXPECT_GT(request_swap_count, 0);
+  EXPECT_EQ(GetAvailableSize(), 10);
+}
+
 TEST_P(FollowerTest, TruncationBesideAStalledFollowerTimesOutWithoutEffect) {
   AppendRecords();
   InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {

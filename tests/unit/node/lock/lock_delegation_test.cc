@@ -220,6 +220,21 @@ TEST_P(DelegationWithoutLeaseTest, CrashOfAnIdleNodeDelaysNoLock) {
   EXPECT_LT(cluster_.GetWorld().Now() - start, cluster_.GetLeasePeriod() / 100);
 }
 
+// Bug 2230.
+TEST_P(DelegationWithoutLeaseTest, CrashOfAWaiterDelaysNoLock) {
+  ASSERT_EQ(SetLock(1, kShared), 0);
+  for (uint32_t count = 0; count <= DelegationPolicy::kMinThreshold; ++count) {
+    ASSERT_EQ(SetLock(0, kShared), 0);
+    ASSERT_EQ(SetLock(0, kUnlocked), 0);
+  }
+  ASSERT_EQ(SetLock(0, kExclusive), EAGAIN);
+  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 100);
+  cluster_.CrashNode(0);
+  const Instant start = cluster_.GetWorld().Now();
+  EXPECT_EQ(SetLock(1, kExclusive), 0);
+  EXPECT_LT(cluster_.GetWorld().Now() - start, cluster_.GetLeasePeriod() / 100);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, DelegationWithoutLeaseTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -15,8 +15,9 @@ set_property(SOURCE format/frozen_volume_test.cc format/upgrade_test.cc posix/pr
              PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 set_target_properties(diskbound_tests PROPERTIES CROSSCOMPILING_EMULATOR ${test_launcher})
+# Under ThreadSanitizer, the longest test takes 620 s on an idle machine.
 gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                     PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 900)
+                     PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 1800)
 
 foreach(program device_shell memory_backstore node_load)
   add_executable(${program} EXCLUDE_FROM_ALL lio/${program}.cc)

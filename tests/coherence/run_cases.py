@@ -113,7 +113,8 @@ def parse_options():
         metavar="NAME",
         help="omit a case that the kernel cannot support; may be repeated",
     )
-    parser.add_argument("--timeout", type=float, default=120, help="seconds per case (default 120)")
+    # Only ends a hang: with a sanitizer, vectored_append_atomicity takes over a minute.
+    parser.add_argument("--timeout", type=float, default=600, help="seconds per case (default 600)")
     parser.add_argument(
         "--lease-seconds", type=int, default=4, help="of the local cluster (default 4)"
     )

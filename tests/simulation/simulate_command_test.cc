@@ -5,7 +5,8 @@
 namespace diskbound {
 namespace {
 
-constexpr int kSeedsPerTest = 50;
+// Under ThreadSanitizer, 50 seeds take nearly as long as the timeout of RunCommand.
+constexpr int kSeedsPerTest = 10;
 
 CommandOutput RunSeeds(int first_seed, int seed_count, int job_count) {
   return RunDiskbound({"simulate", "--json", "--seed", std::to_string(first_seed), "--count",

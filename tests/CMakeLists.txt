@@ -11,7 +11,8 @@ target_include_directories(diskbound_tests PRIVATE .)
 target_link_libraries(diskbound_tests PRIVATE diskbound_libraries GTest::gmock GTest::gtest_main)
 target_compile_definitions(diskbound_tests PRIVATE DISKBOUND_BINARY="$<TARGET_FILE:diskbound>")
 target_compile_definitions(diskbound_tests PRIVATE CEILING_BINARY="$<TARGET_FILE:ceiling_filesystem>")
-set_property(SOURCE format/frozen_volume_test.cc format/upgrade_test.cc posix/programs_test.cc
+set_property(SOURCE format/frozen_projects_test.cc format/frozen_volume_test.cc
+             format/upgrade_test.cc posix/programs_test.cc
              PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 set_target_properties(diskbound_tests PROPERTIES CROSSCOMPILING_EMULATOR ${test_launcher})

@@ -18,7 +18,13 @@ add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 set_target_properties(diskbound_tests PROPERTIES CROSSCOMPILING_EMULATOR ${test_launcher})
 # Under ThreadSanitizer, the longest test takes 620 s on an idle machine.
 gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     TEST_FILTER -MainJobTest.*
                      PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 1800)
+# Like the histories, these load four nodes with a short lease, and keep their LUN on a tmpfs.
+gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     TEST_FILTER MainJobTest.*
+                     PROPERTIES PROCESSORS ${busy_test_slot_count} TIMEOUT 900
+                                ENVIRONMENT TEST_TMPDIR=/dev/shm)
 
 foreach(program device_shell memory_backstore node_load)
   add_executable(${program} EXCLUDE_FROM_ALL lio/${program}.cc)

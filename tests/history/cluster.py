@@ -152,6 +152,9 @@ class Cluster:
 def start_cluster(node_count, lease_period, *arguments):
     """After a failure, keeps the directory without the LUN, and prints the ends of the logs."""
     directory = pathlib.Path(tempfile.mkdtemp(prefix="diskbound-history-"))
+    # The fdatasync calls of parallel tests on the host's disk would add up to 100 ms to each write.
+    lun_directory = tempfile.mkdtemp(prefix="diskbound-lun-", dir="/dev/shm")
+    (directory / "data").symlink_to(lun_directory)
     try:
         try:
             run_diskbound(
@@ -168,8 +171,9 @@ def start_cluster(node_count, lease_period, *arguments):
         for log_path in sorted(directory.glob("log/*.log")):
             lines = log_path.read_text(errors="replace").splitlines()
             print(f"== {log_path}", *lines[-8:], sep="\n", flush=True)
-        shutil.rmtree(directory / "data", ignore_errors=True)
         raise
+    finally:
+        shutil.rmtree(lun_directory)
     shutil.rmtree(directory)
 
 

@@ -220,8 +220,10 @@ class TreeRemover {
         GetMaxGarbageBlockCount(superblock, kMaxBatchFileCount * (Inode::kMaxExtentCount + 1)));
     entry_budget_ = has_space ? batch_file_count_ : kMinBatchFileCount;
     steps_.clear();
+    const size_t worker_count = has_space ? kStepConcurrency : 1;
     std::vector<Task<>> workers;
-    for (size_t index = 0; index < (has_space ? kStepConcurrency : 1); ++index) {
+    workers.reserve(worker_count);
+    for (size_t index = 0; index < worker_count; ++index) {
       workers.push_back(PrepareSteps());
     }
     co_await WhenAll(std::move(workers));

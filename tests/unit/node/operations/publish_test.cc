@@ -47,6 +47,7 @@ TEST_P(PublishTest, SmallFileTakesOneTransactionAndOneWrite) {
 
 std::vector<NewFile> MakeRestoredFiles(size_t count, const Bytes& data) {
   std::vector<NewFile> files;
+  files.reserve(count);
   for (uint32_t index = 0; index < count; ++index) {
     files.push_back({std::to_string(index), data, 0600, /*replaces=*/true,
                      AttributeChanges{.mode = 04751, .uid = index, .modification_time = 7}});

@@ -22,7 +22,7 @@ class CopyOnWriteTest : public ProjectFixture {
     Tree tree;
     for (size_t index = 0; index < count; ++index) {
       const std::string name = fmt::format("{:05}.png", index);
-      WriteFile(directory + "/" + name, tree[name] = name);
+      WriteFile(fmt::format("{}/{}", directory, name), tree[name] = name);
     }
     return tree;
   }

@@ -67,8 +67,10 @@ TEST_P(CutTest, DeferredIntentsEndWithTheirEpoch) {
 
 TEST_P(CutTest, BusyJournalIsSealed) {
   bool is_stopped = false;
+  constexpr size_t kThreadCount = 8;
   std::vector<Task<>> threads;
-  for (size_t thread = 0; thread < 8; ++thread) {
+  threads.reserve(kThreadCount);
+  for (size_t thread = 0; thread < kThreadCount; ++thread) {
     threads.push_back(CreateFilesUntil(&is_stopped, thread));
   }
   const auto is_done = world_.Start(process_, WhenAll(std::move(threads)));

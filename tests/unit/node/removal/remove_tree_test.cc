@@ -13,7 +13,7 @@ class RemoveTreeTest : public ProjectFixture {
     for (const char* prefix : {"", "a/", "a/b/"}) {
       for (size_t index = 0; index < count; ++index) {
         const std::string name = prefix + std::to_string(index);
-        WriteFile(path + "/" + name, tree[name] = name);
+        WriteFile(fmt::format("{}/{}", path, name), tree[name] = name);
       }
     }
     return tree;

@@ -23,12 +23,16 @@ TEST_P(FixedSeedTest, Passes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(0, 500, kSeedsPerTest));
 
+using RepeatedSeedTest = testing::TestWithParam<int>;
+
 // The two processes differ in their addresses, and so in the order of their hash tables.
-TEST(SimulateCommandTest, SameSeedsGiveTheSameRun) {
-  const CommandOutput first = RunSeeds(1000, 30, 1);
+TEST_P(RepeatedSeedTest, SameSeedsGiveTheSameRun) {
+  const CommandOutput first = RunSeeds(GetParam(), kSeedsPerTest, 1);
   ASSERT_THAT(first, ExitsWith(0));
-  EXPECT_EQ(RunSeeds(1000, 30, 2).standard_output, first.standard_output);
+  EXPECT_EQ(RunSeeds(GetParam(), kSeedsPerTest, 2).standard_output, first.standard_output);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedSeedTest, testing::Range(1000, 1030, kSeedsPerTest));
 
 TEST(SimulateCommandTest, RejectsInvalidRanges) {
   EXPECT_THAT(RunSeeds(-1, 1, 1), testing::Not(ExitsWith(0)));

@@ -1,8 +1,10 @@
 """Copies keep their ACLs, every node enforces them, and files without one need no more commands."""
 
-import json
 import os
+import re
 import shutil
+import statistics
+import time
 
 from acls import ACCESS_ACL, DEFAULT_ACL, encode_acl
 from client_library import diskbound, load_library
@@ -121,20 +123,25 @@ def check_permission_check_adds_no_read(cluster, variant):
     write_file(paths[3], b"data")
     sectors = set(map(get_inode_sector, paths))
     client = start_user(cluster, READER_ID)
-    open_count, read_counts = 50, []
-    for owner in READER_ID, DENIED_ID:
+
+    def count_reads():
+        with open(trace, "rb") as file:
+            file.seek(0, os.SEEK_END)
+            client.run_call(read_file, paths[3])
+            matches = re.findall(rb'"sector": ?(\d+)\D', file.read())
+        return sum(int(sector) in sectors for sector in matches)
+
+    def measure_reads(owner):
+        """Returns the usual number of reads of an open, once the node has renewed its keys."""
         for path in paths:
             os.chown(path, owner, owner)
-        for _ in range(2):
-            offset = os.path.getsize(trace)
-            for _ in range(open_count):
-                client.run_call(read_file, paths[3])
-        commands = map(json.loads, read_file(trace)[offset:].split(b"\n")[1:-1])
-        read_counts.append(
-            sum(command.get("sector") in sectors for command in commands)
-        )
+        time.sleep(2)
+        return statistics.mode(count_reads() for _ in range(100))
+
+    owner_read_count, other_read_count = map(measure_reads, (READER_ID, DENIED_ID))
     expect_true(
-        read_counts[1] < read_counts[0] + open_count, f"the reads are {read_counts}"
+        0 < other_read_count <= owner_read_count,
+        f"an open takes {other_read_count} reads, and {owner_read_count} for the owner",
     )
 
 

@@ -489,3 +489,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [2041: an open failed while its key list and its node's slot both had errors](bug-2041-open-fails-beside-slot-error.md)
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
+- [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)

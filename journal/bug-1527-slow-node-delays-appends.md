@@ -11,7 +11,7 @@ peer's write paid two recalls of 5 to 7 s. It queued up to three times, because 
 | --- | --- |
 | The size counter and watchers | No change: each append changes the size, and no descriptor lives long enough for a watch. |
 | **Keep the lock for 6 round trips after the open and during that recall, by the heartbeat's delay** | Kept. At 100 ms of latency, the slow node's `write` took 0.2 to 6.2 s in 16 calls, instead of 0.2 to 12.9 s in 18. At 1 s the tester's script still fails. |
-| **A slow node also keeps a lock that its `write` has just taken** | Kept. A trace showed a release that started before the recall and took the mutex during it, which cost 2.5 s of a write of 8 s. In 12 calls each on a loaded machine, `write` took 0.2 to 8.5 s instead of 2.2 to 12.6 s. `SlowWriterTakesTheLockOncePerWrite` also passes without the change, so no test shows it yet. |
+| **A slow node also keeps a lock that its `write` has just taken** | Kept. A trace showed a release that started before the recall and took the mutex during it, which cost 2.5 s of a write of 8 s. In 12 calls each on a loaded machine, `write` took 0.2 to 8.5 s instead of 2.2 to 12.6 s. `SlowWriterTakesTheLockOncePerWrite` shows it. |
 | A slow node's open always takes the lock before the key | Dropped. In virtual time the peers made half as many appends again, but their longest took 38 s instead of 32. |
 
 **Why it stays.** An append needs about 15 round trips of the slow node during which peers wait for its lock or its key, and its claim holds them back for several more.

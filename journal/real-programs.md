@@ -69,7 +69,7 @@ that read, open the file from its cache, and release the contents key before the
 
 **`SlowAppenderKeepsTheLockFromItsOpenToItsWrite` is sensitive to any change of timing.** Its longest write, whose limit is 20 round trips, took 22 to 41 with three
 conditions for the early read. After the merge of snapshots, it took 23 without that read too. In the one run that was traced, the longest was the slow node's first write, and later ones took 7 to 9.
-The first open precedes all claims, so it takes no lock, and its write queues. This is open. A file's first append makes no early read, since logs usually have holders.
+The first open precedes all claims, so it takes no lock, and its write queues ([bug 2101](bug-2101-seed-dependent-tests.md)). A file's first append makes no early read, since logs usually have holders.
 
 **`st_blksize`** is 512 KiB for files from 16 MiB on, so `cat` and `cp` out of the volume send a quarter of the reads. Python's buffered reader then transfers four times as
 much after each seek. 1 MiB would be split at most alignments, and would make a read after a write commit. glibc's `fread`, and so GDAL, uses 8 KiB in any case.

@@ -101,7 +101,7 @@ Task<IoStatus> AdmissionDevice::ExecutePart(CommandClass& command_class, Command
   const IoStatus status = co_await device_.Execute(command);
   if (status == IoStatus::kOk || status == IoStatus::kMiscompare) {
     ++command_class.answer_count;
-    command_class.window.AddSample(send_time, runtime_.Now());
+    command_class.window.AddSample(command.GetSize(), send_time, runtime_.Now());
   }
   if (&command_class == data_writes_) {
     write_completed_.NotifyAll();

@@ -52,12 +52,17 @@ constexpr double kThresholdExponent = -0.06;
 }  // namespace
 
 // `round_trip` is the mean of a period: the minimum would favour large windows, with more samples.
-void CongestionWindow::AddSample(Instant send_time, Instant now) {
+void CongestionWindow::AddSample(size_t byte_count, Instant send_time, Instant now) {
   period_sum_ += std::max(now - send_time, Duration(1));
   ++period_sample_count_;
+  period_byte_count_ += byte_count;
+  if (byte_count >= kMinSize) {
+    lowest_large_round_trip_ = std::min(lowest_large_round_trip_, now - send_time);
+  }
   if (send_time < period_start_) {
     return;
   }
+  const bool is_large = std::exchange(period_byte_count_, 0) / period_sample_count_ >= kMinSize;
   const Duration round_trip =
       std::exchange(period_sum_, {}) / std::exchange(period_sample_count_, 0);
   UpdateBaseLatency(round_trip, now);
@@ -65,7 +70,7 @@ void CongestionWindow::AddSample(Instant send_time, Instant now) {
   const Duration busy_time = is_limiting_ ? std::min(period, 2 * round_trip) : Duration();
   backlog_time_ += busy_time - kBacklogDecayFactor * (period - busy_time);
   backlog_time_ = std::clamp(backlog_time_, Duration(), kFullNoiseBacklogTime);
-  AdjustSize(round_trip);
+  AdjustSize(round_trip, std::max(base_latency_, is_large ? lowest_large_round_trip_ : Duration()));
   period_start_ = now;
   is_limiting_ = false;
 }
@@ -81,8 +86,8 @@ void CongestionWindow::UpdateBaseLatency(Duration round_trip, Instant now) {
   base_latency_ = std::min(base_latency_, round_trip);
 }
 
-void CongestionWindow::AdjustSize(Duration round_trip) {
-  const Duration min_threshold = std::max(delay_threshold_, base_latency_ / 3);
+void CongestionWindow::AdjustSize(Duration round_trip, Duration base_latency) {
+  const Duration min_threshold = std::max(delay_threshold_, base_latency / 3);
   const Duration fall = std::exchange(previous_round_trip_, round_trip) - round_trip;
   if (backoff_period_ < kDecreasePeriod) {
     noise_ += (std::clamp(fall, Duration(), min_threshold) - noise_) / kNoiseAveragingCount;
@@ -93,7 +98,7 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
       std::max(noise_ - ignored_noise, Duration()) * backlog_factor);
   const auto threshold = std::max(min_threshold, kPeakNoiseFactor * noise) *
                          std::pow(1.0 * size_ / kMinSize, kThresholdExponent);
-  const Duration delay = round_trip - base_latency_;
+  const Duration delay = round_trip - base_latency;
   is_starting_ = is_starting_ && delay < threshold / 2;
   if (is_starting_) {
     size_ += is_limiting_ ? size_ / kStartGrowthDivisor : 0;
@@ -101,7 +106,7 @@ void CongestionWindow::AdjustSize(Duration round_trip) {
     backoff_period_ = (backoff_period_ + 1) % kBackoffPeriodCount;
     periods_without_queue_ = 0;
     if (backoff_period_ == kDecreasePeriod) {
-      const Duration target = std::min(base_latency_ + kMeanNoiseFactor * noise, round_trip);
+      const Duration target = std::min(base_latency + kMeanNoiseFactor * noise, round_trip);
       size_ *= kDrainFactor * target.count() / round_trip.count();
       if (size_ < kMaxRoundedSize) {
         size_ -= std::min({size_, kMinSize / 2, (kMaxRoundedSize - size_) / 2});

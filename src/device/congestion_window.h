@@ -29,12 +29,12 @@ class CongestionWindow {
   // No delay reduces the window below what `bytes_per_second` need on an idle LUN: a queue of
   // compare-and-writes looks like one of data, but does not shrink with the window.
   void SetBandwidthShare(double bytes_per_second) { bandwidth_share_ = bytes_per_second; }
-  // Records a command that the device answered.
-  void AddSample(Instant send_time, Instant now);
+  // Records a command of `byte_count` bytes that the device answered.
+  void AddSample(size_t byte_count, Instant send_time, Instant now);
 
  private:
   void UpdateBaseLatency(Duration round_trip, Instant now);
-  void AdjustSize(Duration round_trip);
+  void AdjustSize(Duration round_trip, Duration base_latency);
 
   size_t size_;
   Duration delay_threshold_;
@@ -46,6 +46,7 @@ class CongestionWindow {
   Instant period_start_ = Instant::min();
   Duration period_sum_{};
   int period_sample_count_ = 0;
+  size_t period_byte_count_ = 0;
   bool is_limiting_ = false;
   // For how long commands have had to wait in every period.
   Duration backlog_time_{};
@@ -60,6 +61,9 @@ class CongestionWindow {
   int epoch_decrease_count_ = 0;
   Duration epoch_minimum_ = Duration::max();
   Duration base_latency_ = Duration::max();
+  // Of all time, among commands of at least kMinSize. It includes their transfer time, which is no
+  // queueing delay, so it is a lower bound on the base latency of a period of such commands.
+  Duration lowest_large_round_trip_ = Duration::max();
 
   double bandwidth_share_ = 0;
   // Of all time. The base latency can include the queue that the shares cause, and would creep.

@@ -56,18 +56,25 @@ class SharedFilesTest : public ContentionFixture {
     node.Release(handle);
     co_return status ? flush_status : status;
   }
-  // Records the longest time from the return of node 0's open to that of its write.
-  Task<Status> OpenAndAppend(size_t index) {
-    Filesystem& node = GetFilesystem(index);
-    co_return co_await RunWithOpenFile(
-        node, O_WRONLY | O_APPEND, [&](FileHandle handle) -> Task<Status> {
-          const Instant start_time = GetWorld().Now();
-          const Status status = co_await node.Write(caller, handle, std::nullopt, record);
-          if (index == 0) {
-            max_write_time_ = std::max(max_write_time_, GetWorld().Now() - start_time);
-          }
-          co_return status;
+  // Starts 4 nodes. Node 0 is slow, and the others open `file_`, append and close in a loop.
+  void StartSlowNodeAndAppenders() {
+    ASSERT_NO_FATAL_FAILURE(StartKernels(4, 0));
+    SlowDownFirstNode();
+    // No acquisition is missed, because it and the release are both commands of node 0.
+    InterceptFirstNode(kSlowLatency, [this](const LunCommand&, CommandPlan&) {
+      const bool had_lock = std::exchange(slow_node_had_lock_, IsLockedBySlowNode());
+      slow_node_lock_count_ += slow_node_had_lock_ && !had_lock ? 1 : 0;
+    });
+    for (size_t index = 1; index < 4; ++index) {
+      StartLoop(index, [this](Filesystem& node, auto) {
+        return RunWithOpenFile(node, O_WRONLY | O_APPEND, [&](FileHandle handle) {
+          return node.Write(caller, handle, std::nullopt, record);
         });
+      });
+    }
+  }
+  bool IsLockedBySlowNode() {
+    return ReadRecord<Inode>(file_.GetAddress()).value().writer == cluster->GetIncarnation(0);
   }
   Task<Status> WriteAndCompute(size_t index, FileHandle handle) {
     const Status status =
@@ -92,7 +99,8 @@ class SharedFilesTest : public ContentionFixture {
   std::deque<RecordingHooks> hooks_;
   InodeId file_;
   uint64_t increment_count_ = 0;
-  Duration max_write_time_{};
+  bool slow_node_had_lock_ = false;
+  size_t slow_node_lock_count_ = 0;
 };
 
 TEST_F(SharedFilesTest, CounterThroughOpenDescriptors) {
@@ -133,35 +141,39 @@ TEST_F(SharedFilesTest, ContinuousWritersKeepTheLockForManyWrites) {
 
 // Bug 1527: with its size key, the slow node would delay every peer's write while it queues again.
 TEST_F(SharedFilesTest, SlowAppenderKeepsTheLockFromItsOpenToItsWrite) {
-  ASSERT_NO_FATAL_FAILURE(StartKernels(4, 0));
-  SlowDownFirstNode();
-  for (size_t index = 0; index < 4; ++index) {
-    StartLoop(index, [this, index](Filesystem&, auto) { return OpenAndAppend(index); });
-  }
-  MeasureRate(15s);
-  EXPECT_GT(loops[0].success_count, 1);
-  EXPECT_LT(max_write_time_ / kSlowLatency, 20);
+  ASSERT_NO_FATAL_FAILURE(StartSlowNodeAndAppenders());
+  size_t locking_open_count = 0;
+  const auto append = [&](FileHandle handle) -> Task<Status> {
+    // An open takes the lock only if it has seen a peer's claim. Otherwise the write must queue.
+    const bool has_lock = IsLockedBySlowNode();
+    const Instant start_time = GetWorld().Now();
+    CO_RETURN_IF_ERROR(co_await GetFilesystem(0).Write(caller, handle, std::nullopt, record));
+    if (has_lock) {
+      ++locking_open_count;
+      EXPECT_LT((GetWorld().Now() - start_time) / kSlowLatency, 20);
+    }
+    co_return Status();
+  };
+  const LoopResult& slow_loop = StartLoop(0, [&](Filesystem& node, auto) {
+    return RunWithOpenFile(node, O_WRONLY | O_APPEND, append);
+  });
+  MeasureRate(20s);
+  EXPECT_GT(locking_open_count, 1);
+  EXPECT_EQ(slow_node_lock_count_, slow_loop.success_count);
 }
 
 // Bug 1527: its first write had to queue again after the recall of the peers' size keys.
 TEST_F(SharedFilesTest, SlowWriterTakesTheLockOncePerWrite) {
-  ASSERT_NO_FATAL_FAILURE(StartKernels(4, 0));
-  SlowDownFirstNode();
+  ASSERT_NO_FATAL_FAILURE(StartSlowNodeAndAppenders());
   const FileHandle handle = OpenFile(0, O_WRONLY);
-  uint64_t release_count = 0;
-  StartLoop(0, [&, handle](Filesystem& node, auto) -> Task<Status> {
-    hooks_[0].events.clear();
+  const LoopResult& slow_loop = StartLoop(0, [&](Filesystem& node, auto) -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await node.Write(caller, handle, std::nullopt, record));
-    release_count = std::max<uint64_t>(release_count, std::ranges::count(hooks_[0].events, "end"));
     co_await GetRuntime(0).Sleep(3s);
     co_return Status();
   });
-  for (size_t index = 1; index < 4; ++index) {
-    StartLoop(index, [this, index](Filesystem&, auto) { return OpenAndAppend(index); });
-  }
-  MeasureRate(20s);
-  EXPECT_GT(loops[0].success_count, 1);
-  EXPECT_LE(release_count, 1);
+  MeasureRate(40s);
+  EXPECT_GT(slow_loop.success_count, 1);
+  EXPECT_EQ(slow_node_lock_count_, slow_loop.success_count);
 }
 
 }  // namespace

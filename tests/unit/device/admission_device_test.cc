@@ -185,6 +185,20 @@ TEST_F(AdmissionLoadTest, OneNodeFillsTheLunAtAnyLatency) {
   }
 }
 
+// Bug 1904: the transfer time of one part is close to the delay threshold.
+TEST_F(AdmissionLoadTest, OneNodeFillsASlowLunAfterASmallWrite) {
+  lun_.queue.SetLimits(100 << 20, 0);
+  AddNodes(1, 0, bulk_write_);
+  Node& node = nodes_.front();
+  world_.Run(process_, node.device.Write(SectorNumber(0), sector_, Priority::kData));
+  const Instant start_time = process_.Now();
+  for (int index = 0; index < 20; ++index) {
+    world_.Run(process_, node.device.Execute(bulk_write_));
+    world_.Run(process_, node.device.Write(SectorNumber(0), sector_, Priority::kData));
+  }
+  EXPECT_GT(1.0 * lun_.transfer_time / (process_.Now() - start_time), 0.75);
+}
+
 TEST_F(AdmissionLoadTest, NewNodeFillsAnIdleLunWithinThirtyRoundTrips) {
   AddNodes(1, 64, bulk_write_);
   EXPECT_GT(Measure(30ms, 50ms).transfer_utilization, 0.9);
@@ -262,7 +276,7 @@ TEST(CongestionWindowTest, NoiseRaisesTheThresholdOnlyDuringALongBacklog) {
       const Instant send_time = now + (period % periods_per_backlog == 0 ? 1s : 0s);
       now = send_time + (period % 2 == 0 ? 5ms : 8ms);
       window.MarkLimiting();
-      window.AddSample(send_time, now);
+      window.AddSample(kBlockSize, send_time, now);
     }
     return window.GetSize();
   };

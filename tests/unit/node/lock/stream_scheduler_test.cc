@@ -36,15 +36,21 @@ class StreamSchedulerTest : public testing::Test {
     return {node_.GetSuperblock().GetRootInode(), std::move(name)};
   }
 
-  // Returns the time since MountNodes.
-  Task<Result<Duration>> WriteFile(std::string name, uint64_t size) {
+  // Creates the file at once, and writes from `write_start_time`. Returns the time since
+  // MountNodes.
+  Task<Result<Duration>> WriteFile(std::string name, uint64_t size,
+                                   Instant write_start_time = Instant::min()) {
     CO_ASSIGN_OR_RETURN(const OpenedFile file,
                         co_await node_.Create({}, GetEntry(name), 0644, O_WRONLY));
+    if (process_.Now() < write_start_time) {
+      co_await process_.Sleep(write_start_time - process_.Now());
+    }
     for (uint64_t offset = 0; offset < size; offset += kMebibyte) {
       const Instant write_time = process_.Now();
       CO_RETURN_IF_ERROR(co_await node_.Write(
           {}, file.handle, offset, std::span(data_).first(std::min(kMebibyte, size - offset))));
       max_write_time_ = std::max(max_write_time_, process_.Now() - write_time);
+      file_sizes_[name] = std::min(offset + kMebibyte, size);
       co_await process_.Sleep(1ms);
     }
     CO_RETURN_IF_ERROR(co_await node_.Sync(file.handle));
@@ -83,6 +89,8 @@ class StreamSchedulerTest : public testing::Test {
   const Bytes data_ = Bytes(kMebibyte, 7);
   Instant start_time_{};
   Duration max_write_time_{};
+  // The bytes that WriteFile has written so far, by file name.
+  std::map<std::string, uint64_t> file_sizes_;
 };
 
 TEST_F(StreamSchedulerTest, StreamsFinishInTheirOrderAtTheFullBandwidth) {
@@ -111,16 +119,18 @@ TEST_F(StreamSchedulerTest, WritersInProgressMayExceedTheFreeSpace) {
 
 TEST_F(StreamSchedulerTest, LongStreamYieldsAfterItsTurn) {
   MountNodes(uint64_t{256} << 30, 100);
-  StartFile("long", 260 * kMebibyte);
-  world_.RunFor(100ms);
+  // Few streams would share the bandwidth, so all files are created before any is written.
   std::vector<Task<Result<Duration>>> waiters;
   waiters.reserve(80);
+  world_.Start(process_, WriteFile("long", 260 * kMebibyte, start_time_ + 800ms));
   for (int index = 0; index < 80; ++index) {
-    waiters.push_back(WriteFile(std::to_string(index), kMebibyte));
+    waiters.push_back(WriteFile(std::to_string(index), 2 * kMebibyte, start_time_ + 1s));
   }
   for (const Result<Duration>& time : world_.Run(process_, WhenAll(std::move(waiters)))) {
-    EXPECT_LT(time.value(), 2800ms);
+    EXPECT_LT(time.value(), 4300ms);
   }
+  // The long stream has had one turn of 128 MiB, and no second one.
+  EXPECT_THAT(file_sizes_["long"] / kMebibyte, testing::AllOf(testing::Ge(128), testing::Lt(256)));
   EXPECT_GT(max_write_time_, 500ms);
 }
 

@@ -176,5 +176,29 @@ TEST_F(SharedFilesTest, SlowWriterTakesTheLockOncePerWrite) {
   EXPECT_EQ(slow_node_lock_count_, slow_loop.success_count);
 }
 
+// Bug 2260. With this latency, the recall before a write lasts longer than Timing::max_lock_age.
+TEST_F(SharedFilesTest, VerySlowAppenderIsNotOvertaken) {
+  constexpr Duration kLatency = 250ms;
+  constexpr size_t kNodeCount = 6;
+  ASSERT_NO_FATAL_FAILURE(StartKernels(kNodeCount, 0));
+  InterceptFirstNode(kLatency);
+  GetWorld().RunFor(4s);
+  std::array<Duration, kNodeCount> total_write_times{};
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    StartLoop(index, [&, index](Filesystem& node, auto) {
+      return RunWithOpenFile(
+          node, O_WRONLY | O_APPEND, [&, index](FileHandle handle) -> Task<Status> {
+            const Instant start_time = GetWorld().Now();
+            CO_RETURN_IF_ERROR(co_await node.Write(caller, handle, std::nullopt, record));
+            total_write_times[index] += GetWorld().Now() - start_time;
+            co_return Status();
+          });
+    });
+  }
+  MeasureRate(80s);
+  ASSERT_GT(loops[0].success_count, 4);
+  EXPECT_LT(total_write_times[0] / kLatency / loops[0].success_count, 20);
+}
+
 }  // namespace
 }  // namespace diskbound

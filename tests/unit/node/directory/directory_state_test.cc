@@ -88,6 +88,8 @@ class DirectoryTimeTest : public DirectoryStateTest, public testing::WithParamIn
     cluster->RecordFault(60s, 0);
     InterceptFirstNode(0s, [this](const LunCommand& command, CommandPlan& plan) {
       plan.request_delay += WritesRecord<Body>(command) ? 30s : 0s;
+      // The abort of an admitted command may execute it, before the takeover.
+      plan.is_admitted_early = false;
     });
     SimulatedProcess& process = *cluster->GetNode(0).process;
     GetWorld().Start(process, GetFilesystem(0).MakeNode(caller, {root, "second"}, S_IFREG));

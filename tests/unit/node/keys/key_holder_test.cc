@@ -240,6 +240,7 @@ TEST_P(KeyTableTest, SlotHasNoNextOwnerWhileAWriteOfItsKeysCanLand) {
   InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
     if (command.sector == key_address.sector && command.kind == kWrite) {
       plan.is_held = true;
+      plan.is_admitted_early = true;
       world_.Schedule({}, [this] { StallFirst(); });
     }
   });
@@ -248,10 +249,12 @@ TEST_P(KeyTableTest, SlotHasNoNextOwnerWhileAWriteOfItsKeysCanLand) {
   const bool has_reservations = GetParam();
   EXPECT_EQ(GetView().ReadRecord<Slot>(slot_address).value().state,
             has_reservations ? SlotState::kFree : SlotState::kQuarantined);
+  // An abort may execute the write, but only before the slot is free.
+  const Sector image = lun_.GetStore().ReadSector(key_address.sector);
   lun_.ReleaseHeldCommands();
   world_.RunFor(10ms);
   if (has_reservations) {
-    EXPECT_TRUE(GetView().ReadRecord<KeyList>(key_address).value().IsEmpty());
+    EXPECT_EQ(lun_.GetStore().ReadSector(key_address.sector), image);
   }
 }
 

@@ -126,13 +126,22 @@ TEST_P(CopyOnWriteTest, MergedBucketsStayReadable) {
   EXPECT_EQ(CountRetainedBlocks(), 0);
 }
 
-TEST_P(CopyOnWriteTest, LeafWithoutRoomForATagIsSplitFirst) {
+// The creation of a project cuts an epoch, after which each leaf keeps room for its tags.
+using FirstEpochTest = ProjectFixture;
+
+INSTANTIATE_TEST_SUITE_P(Fencing, FirstEpochTest, testing::Values(false), GetFencingModeName);
+
+TEST_P(FirstEpochTest, LeafWithoutRoomForATagIsSplitFirst) {
+  MakeDirectories({"p"});
   // The two entries fill LeafBucket::kMaxBodySize.
   const Tree tree = {{std::string(211, 'a'), ""}, {std::string(212, 'b'), ""}};
   for (const auto& [name, contents] : tree) {
     ASSERT_OK(Run(first_.MakeNode(root_, GetEntry("p/" + name), S_IFREG)));
   }
+  ASSERT_OK(Run(Projects(first_).CreateProject(root_, GetId("p"))));
   TakeSnapshot("p", "s");
+  // An attempt in an outdated epoch would be counted too.
+  WaitForReclamation();
   TakeBranchCounts();
   WriteFile("p/c", "new");
   EXPECT_EQ(TakeBranchCounts()["snapshot.full_leaf_split"], 1);

@@ -19,6 +19,7 @@ class LioFixture(unittest.TestCase):
     nodes: list[Guest]
     # Only for a class with one LUN.
     runs_multipathd = False
+    names_without_path_loss_detection: tuple[str, ...] = ()
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -41,7 +42,8 @@ class LioFixture(unittest.TestCase):
 
     @classmethod
     def connect_node(cls, node: Guest) -> None:
-        iscsi.start_initiator(node, detects_path_loss=True)
+        detects_path_loss = node.name not in cls.names_without_path_loss_detection
+        iscsi.start_initiator(node, detects_path_loss=detects_path_loss)
         if cls.runs_multipathd:
             iscsi.start_multipathd(node)
         for fabric in FABRICS:

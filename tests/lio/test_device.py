@@ -51,6 +51,10 @@ class DeviceShell:
 
 
 class DeviceTest(LioFixture):
+    # LIO answers no NOP-Out on a connection whose PREEMPT AND ABORT waits for a stalled write, so
+    # the initiator would drop that path after 7 s. Only node2 loses links in these tests.
+    names_without_path_loss_detection = ("node1",)
+
     @classmethod
     def add_luns(cls) -> None:
         cls.target.add_block_lun(SHARED_LUN_SIZE)

@@ -179,12 +179,12 @@ TEST_F(SharedFilesTest, SlowWriterTakesTheLockOncePerWrite) {
 // Bug 2260. With this latency, the recall before a write lasts longer than Timing::max_lock_age.
 TEST_F(SharedFilesTest, VerySlowAppenderIsNotOvertaken) {
   constexpr Duration kLatency = 250ms;
-  constexpr size_t kNodeCount = 6;
-  ASSERT_NO_FATAL_FAILURE(StartKernels(kNodeCount, 0));
+  constexpr size_t kAppenderCount = 6;
+  ASSERT_NO_FATAL_FAILURE(StartKernels(kAppenderCount, 0));
   InterceptFirstNode(kLatency);
   GetWorld().RunFor(4s);
-  std::array<Duration, kNodeCount> total_write_times{};
-  for (size_t index = 0; index < kNodeCount; ++index) {
+  std::array<Duration, kAppenderCount> total_write_times{};
+  for (size_t index = 0; index < kAppenderCount; ++index) {
     StartLoop(index, [&, index](Filesystem& node, auto) {
       return RunWithOpenFile(
           node, O_WRONLY | O_APPEND, [&, index](FileHandle handle) -> Task<Status> {

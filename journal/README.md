@@ -491,3 +491,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
 - [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)
 - [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
+- [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)

@@ -52,6 +52,23 @@ struct Version {
   uint64_t hash;
 };
 
+// Returns `version` after a peer's read up to `end_offset`. Under an append lock, the last writes
+// stay volatile if they only extend the file beyond that offset.
+VersionPointer CommitReadWrites(const VersionPointer& version, uint64_t end_offset) {
+  if (version->volatile_write == nullptr) {
+    return version;
+  }
+  const uint64_t previous_size = version->previous->contents.GetSize();
+  if (previous_size < end_offset ||
+      version->volatile_write->operation->offset.value_or(previous_size) < previous_size) {
+    return Version::Create(version->contents);
+  }
+  VersionPointer previous = CommitReadWrites(version->previous, end_offset);
+  return previous == version->previous
+             ? version
+             : Version::Create(version->contents, version->volatile_write, std::move(previous));
+}
+
 // Returns the version after `step`, or null if the step's result contradicts `version`.
 VersionPointer ApplyStep(const Step& step, VersionPointer version) {
   const Operation& operation = *step.operation;
@@ -64,9 +81,12 @@ VersionPointer ApplyStep(const Step& step, VersionPointer version) {
   if (version->volatile_write != nullptr) {
     const Incarnation writer = version->volatile_write->operation->incarnation;
     const bool is_peer = writer != operation.first_incarnation && writer != operation.incarnation;
-    if (operation.type == kFlush ? !is_peer
-                                 : is_peer || operation.type == kSync ||
-                                       operation.type == kRename || operation.type == kLink) {
+    if (is_peer && operation.type == kRead) {
+      version = CommitReadWrites(version, *operation.offset + operation.size);
+    } else if (operation.type == kFlush
+                   ? !is_peer
+                   : is_peer || operation.type == kSync || operation.type == kRename ||
+                         operation.type == kLink) {
       version = Version::Create(version->contents);
     }
   }

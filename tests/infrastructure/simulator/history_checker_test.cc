@@ -260,6 +260,23 @@ TEST_F(HistoryCheckerTest, RejectsLossOfAWriteThatAPeerRead) {
   ExpectCheckResult("no order");
 }
 
+// Bug 2231.
+TEST_F(HistoryCheckerTest, PeerReadCommitsOnlyTheAppendsThatItReaches) {
+  const Operation& first = Append();
+  const Operation& second = Append();
+  Operation& early_read = ReadOnPeer({&first});
+  early_read.size = first.size;
+  FailFirstIncarnation();
+  Operation& late_read = ReadOnPeer({&first});
+  ExpectCheckResult("valid");
+  SetReadResult(late_read, {});
+  ExpectCheckResult("no order");
+  SetReadResult(late_read, {&first});
+  ++early_read.size;
+  early_read.data.push_back(second.GetPayload().front());
+  ExpectCheckResult("no order");
+}
+
 TEST_F(HistoryCheckerTest, RejectsLossOfARenamedFile) {
   Append();
   Commit({.type = kRename, .entry = {kRoot, "a"}, .target = {kRoot, "b"}}, {.target = kFile});

@@ -492,3 +492,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)
 - [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
 - [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
+- [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)

@@ -247,7 +247,9 @@ Task<> KernelCache::RaiseSizeAfterRead(KernelInode inode, uint64_t end_offset) {
     DiscountRunningWrite(*file);
   }
   const auto needs_raise = [&] {
-    return end_offset > (file->HasSuspendedSize() ? file->followed_size : file->bounds->min_size) ||
+    // A shrink lowers `min_size` before the kernel has replaced the suspended size.
+    return end_offset > file->bounds->min_size ||
+           (file->MayHaveSuspendedSize() && end_offset > file->followed_size) ||
            file->MayGrowthBeBlocked();
   };
   if (!file || !needs_raise()) {

@@ -10,9 +10,12 @@ class FollowerTest : public KeyFixture {
  protected:
   static constexpr size_t kRecordSize = 100;
 
+  explicit FollowerTest(Duration max_scheduling_delay = std::chrono::microseconds(20))
+      : max_scheduling_delay_(max_scheduling_delay) {}
+
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(KeyFixture::SetUp());
-    kernel_.emplace(process_, first_, MakeName("file"), std::chrono::microseconds(20));
+    kernel_.emplace(process_, first_, MakeName("file"), max_scheduling_delay_);
     follower_ = Run(kernel_->Open(O_RDONLY)).value();
     writer_ = OpenFile(second_, O_WRONLY);
   }
@@ -45,6 +48,7 @@ class FollowerTest : public KeyFixture {
     return follower_.file->size >= kMinSuspendedSize && !IsStoredByFirst(KeyKind::kSize);
   }
 
+  const Duration max_scheduling_delay_;
   std::optional<SimulatedKernel> kernel_;
   SimulatedKernel::Descriptor follower_;
   FileHandle writer_ = 0;
@@ -203,6 +207,28 @@ TEST_P(FollowerTest, OverwriteUnderAnAppendLockIsVisible) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, FollowerTest, testing::Values(false), GetFencingModeName);
+
+// The kernel's threads are so slow that a read can end within a shrink.
+class PreemptedFollowerTest : public FollowerTest {
+ protected:
+  PreemptedFollowerTest() : FollowerTest(std::chrono::milliseconds(5)) {}
+};
+
+// Bug 2232.
+TEST_P(PreemptedFollowerTest, AvailableSizeCoversAReadDuringTheEndOfTheSuspension) {
+  for (int delay_index = 0; delay_index < 100; ++delay_index) {
+    const uint64_t size = AppendRecords();
+    const auto open = world_.Start(process_, kernel_->Open(O_RDONLY));
+    world_.RunFor(delay_index * max_scheduling_delay_ / 10);
+    ReadByte(size - 1);
+    EXPECT_EQ(GetAvailableSize(), size) << "delay_index " << delay_index;
+    ASSERT_TRUE(world_.RunUntil([&] { return open->has_value(); }, kLeasePeriod));
+    ASSERT_OK(Run(kernel_->Close(open->value().value())));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Fencing, PreemptedFollowerTest, testing::Values(false),
+                         GetFencingModeName);
 
 }  // namespace
 }  // namespace diskbound

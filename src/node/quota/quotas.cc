@@ -83,10 +83,7 @@ bool HasQuota(Session& session, std::optional<ProjectId> project) {
 }
 
 Quotas::SessionState& Quotas::GetState(Session& session) {
-  if (std::exchange(incarnation_, session.GetIncarnation()) != session.GetIncarnation()) {
-    state_ = std::make_unique<SessionState>(session);
-  }
-  return *state_;
+  return states_.try_emplace(&session, session).first->second;
 }
 
 Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {

@@ -30,6 +30,9 @@ class Quotas {
                                                 int64_t block_count, int64_t uncharged_block_count,
                                                 std::function<Task<Status>()> commit_writes);
 
+  // `session` must have no task left.
+  void EraseState(const Session& session) { states_.erase(&session); }
+
  private:
   struct SessionState {
     explicit SessionState(Session& session) : ledger(session), gate(session) {}
@@ -38,12 +41,11 @@ class Quotas {
     QuotaGate gate;
   };
 
-  // The state of the previous session is dropped, once that has no task left.
   SessionState& GetState(Session& session);
 
   const std::function<int64_t(ProjectId)> count_buffered_blocks_;
-  Incarnation incarnation_;
-  std::unique_ptr<SessionState> state_;
+  // The tasks of a revoked session can still run beside those of its successor.
+  std::map<const Session*, SessionState> states_;
 };
 
 }  // namespace diskbound

@@ -18,6 +18,8 @@ class SessionManager {
     std::function<void()> on_revoked;
     // Follows `on_revoked`, and returns when the revoked session's keys may become void.
     std::function<Task<>(Session&)> drop_caches = [](Session& /*session*/) -> Task<> { co_return; };
+    // Called when a revoked session has no task left, before a rejoin destroys it.
+    std::function<void(Session&)> on_idle = [](Session& /*session*/) {};
   };
 
   SessionManager(Volume& volume, RecordReader& reader, const Host& host, std::string node_name,

@@ -216,6 +216,7 @@ def encode_archive(members, operations=b"", **trailer_fields):
         ),
         **dict.fromkeys(["base_name", "previous_checksum"], ""),
         **dict.fromkeys(["members_size", "operations_offset"], output.tell()),
+        "tree_hash_difference": 0,
         "snapshot_id": 1,
         "snapshot_name": "crafted",
         "part_number": 1,

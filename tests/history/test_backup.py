@@ -24,8 +24,21 @@ from backups import (
     read_trailer,
     write_at,
 )
-from cluster import BINARY, SOURCE_DIRECTORY, start_cluster, start_process, wait_until
-from cluster_test_case import ClusterTestCase, publish_file, write_file
+from cluster import (
+    BINARY,
+    SOURCE_DIRECTORY,
+    get_node_name,
+    run_test_program,
+    start_cluster,
+    start_process,
+    wait_until,
+)
+from cluster_test_case import (
+    ClusterTestCase,
+    get_inode_sector,
+    publish_file,
+    write_file,
+)
 from trees import OTHER_USER_ID, UNUSUAL_NAMES, run_command, unescape_path
 
 MANUAL = SOURCE_DIRECTORY.parents[1] / "docs/manual/backup.md"
@@ -149,7 +162,11 @@ class ContentsTest(BackupTestCase):
     def create_all_kinds(self):
         directory = os.fsencode(self.source / "names")
         os.mkdir(directory)
-        for name in [*UNUSUAL_NAMES, b"\xed\xa0\x80\xed\xb0\x80"]:
+        for name in [
+            *UNUSUAL_NAMES,
+            b"\xed\xa0\x80\xed\xb0\x80",
+            "tag\U000e0041".encode(),
+        ]:
             write_file(os.path.join(directory, name), name)
             os.symlink(name, os.path.join(directory, b"s" + name[:254]))
             os.link(
@@ -313,6 +330,68 @@ class ContentsTest(BackupTestCase):
         run_command("remove-tree", self.source / "a/tree")
         self.back_up("2", "1")
         self.assertEqual(self.process.stderr, b"")
+
+    def test_change_of_an_unlinked_file_needs_no_full_comparison(self):
+        write_file(self.source / "log", b"old")
+        self.back_up("1")
+        with open(self.source / "log", "ab") as file:
+            os.unlink(self.source / "log")
+            file.write(b"new")
+        self.back_up("2", "1")
+        self.assertEqual(self.process.stderr, b"")
+
+    def test_series_can_reuse_the_names_of_snapshots(self):
+        archives = []
+        for index, (name, base) in enumerate(
+            [("a", None), ("b", "a"), ("a", "b"), ("b", "a")]
+        ):
+            write_file(self.source / str(index), b"data")
+            if name in list_snapshots(self.source):
+                run_command("snapshot", "delete", f"{self.source}@{name}")
+            self.create_snapshot(name)
+            (archive,) = self.send(name, base)
+            archives.append(archive.rename(self.output / str(index)))
+        run_command("receive", self.target, *archives[:3])
+        run_command("receive", self.target, *archives)
+        for path in ".", ".snapshots/a", ".snapshots/b":
+            self.assertEqual(
+                describe_tree(self.target / path), describe_tree(self.source / path)
+            )
+
+    def damage_sector(self, sector, repairs_offline):
+        self.cluster.stop_nodes()
+        run_test_program(
+            "overwrite_sector", self.cluster.device, get_node_name(0), sector
+        )
+        if repairs_offline:
+            run_command("fsck", self.cluster.device, "--repair", exit_code=1)
+        for node_index in 0, 1:
+            self.cluster.control_member("restart", node_index)
+
+    def test_directory_whose_file_a_repair_has_dropped_is_removed(self):
+        os.mkdir(self.source / "a")
+        write_file(self.source / "a/file", b"data")
+        self.back_up("1")
+        self.damage_sector(
+            get_inode_sector(self.source / "a/file"), repairs_offline=True
+        )
+        os.rmdir(self.source / "a")
+        self.back_up("2", "1")
+
+    def test_change_of_a_file_in_a_rebuilt_directory_is_sent(self):
+        os.mkdir(self.source / "a")
+        write_file(self.source / "a/file", b"old")
+        # The state of the directory.
+        self.damage_sector(
+            get_inode_sector(self.source / "a") + 1, repairs_offline=False
+        )
+        run_command("repair", self.source / "a")
+        self.back_up("1")
+        write_at(self.source / "a/file", 0, b"new")
+        self.back_up("2", "1")
+        # The damaged directory is still in lost+found.
+        self.cluster.stop_nodes()
+        run_command("fsck", self.cluster.device, "--repair", exit_code=1)
 
     def test_other_user_needs_the_permissions_of_ordinary_calls(self):
         os.makedirs(self.source / "read-only/moved")
@@ -501,6 +580,32 @@ class RefusalTest(BackupTestCase):
         )
         self.assertIn(b"is from another backup", process.stderr)
 
+    def test_unusable_output_and_target_are_refused_at_once(self):
+        self.create_snapshot("full")
+        os.mkdir(self.output / "directory")
+        os.mkfifo(self.output / "fifo")
+        for prefix in "directory", "directory/", "fifo", "-":
+            process = run_command(
+                "send",
+                f"{self.source}@full",
+                "--output",
+                prefix,
+                cwd=self.output,
+                exit_code=1,
+            )
+            self.assertIn(b"expected the start of a file's name", process.stderr)
+        self.assertEqual(sorted(os.listdir(self.output)), ["directory", "fifo"])
+        # Only the verification, which can take days, would find this damage.
+        (archive,) = self.send("full")
+        write_at(archive, 0, b"damage")
+        for target, message in [
+            (self.output / "new", b"not in a Diskbound mount"),
+            (self.target / "new", b"No such file"),
+        ]:
+            self.assertIn(
+                message, run_command("receive", target, archive, exit_code=1).stderr
+            )
+
     def test_no_archive_writes_outside_its_target(self):
         os.mkdir(outside := self.first / "outside")
         write_file(outside / "file", b"intact")
@@ -611,6 +716,23 @@ class InterruptionTest(BackupTestCase):
             )
         self.assertEqual([*list_snapshots(self.target)], ["0", "1", "2"])
 
+    def test_receive_detects_removals_during_its_interruption(self):
+        write_file(self.source / "file", b"data")
+        self.create_snapshot("full")
+        (archive,) = self.send("full")
+        os.mkdir(self.target)
+        run_command("project", "create", self.target)
+        for path in self.target, self.output, archive:
+            os.chown(path, OTHER_USER_ID, -1)
+        os.chmod(self.cluster.directory, 0o711)
+        # This user cannot set the owner of the file.
+        run_command("receive", self.target, archive, user=OTHER_USER_ID, exit_code=1)
+        (staging,) = self.target.iterdir()
+        staging.rmdir()
+        process = run_command("receive", self.target, archive, exit_code=1)
+        self.assertIn(b"changed during the unfinished receive", process.stderr)
+        self.assertNotIn("full", list_snapshots(self.target))
+
     def test_backup_survives_killed_nodes(self):
         os.mkdir(self.first / "outside")
         editor = TreeEditor(
@@ -665,7 +787,7 @@ class InterruptionTest(BackupTestCase):
 
 
 class ManualTest(BackupTestCase):
-    def run_section(self, heading, mount_point, day):
+    def run_section(self, heading, mount_point, day, split_size="18T"):
         """Runs the first example under `heading` as if on the `day`th of a month."""
         section = MANUAL.read_text().split(f"\n## {heading}\n")[1]
         script = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
@@ -673,9 +795,28 @@ class ManualTest(BackupTestCase):
             "/backup", str(self.output)
         )
         script = script.replace("$(date +%F)", f"2027-03-{day:02}")
+        script = script.replace("18T", split_size)
         path = f"{os.path.dirname(BINARY)}:{os.environ['PATH']}"
         subprocess.run(
             ["bash", "-euc", script], env={**os.environ, "PATH": path}, check=True
+        )
+
+    def test_series_continues_after_a_failed_night(self):
+        os.mkdir(tiles := self.first / "tiles")
+        self.run_section("The first backup", self.second, 1)
+        write_file(tiles / "large", bytes(100_000))
+        with self.assertRaises(subprocess.CalledProcessError):
+            self.run_section("Nightly backups", self.second, 2, split_size="64K")
+        for path in self.output.glob("tiles-2027-03-02.*"):
+            path.unlink()
+        for day in 3, 4:
+            self.run_section("Nightly backups", self.second, day)
+        run_command("receive", self.target, *sorted(self.output.glob("tiles-*.tar")))
+        self.assertEqual(describe_tree(self.target), describe_tree(tiles))
+        snapshots = list_snapshots(tiles)
+        self.assertEqual(
+            [name for name in snapshots if snapshots[name]["is_send_base"]],
+            ["2027-03-04"],
         )
 
     def test_week_of_backups_accidental_removal_and_new_volume(self):

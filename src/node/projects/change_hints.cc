@@ -106,36 +106,48 @@ Task<Status> ChangeHintFinder::AddBucketCopy(const RecordCopy& copy) {
   co_return Status();
 }
 
+// The leaves show a change of its links, and its removal.
+Task<Status> ChangeHintFinder::CheckFileUnchanged(InodeId id, const Inode& inode) {
+  const Result<Inode> current =
+      co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), new_epoch_);
+  const uint64_t key = reader_.GetVolume().GetSuperblock().volume_key;
+  const bool is_unchanged =
+      current && ComputeFingerprint(*current, key) == ComputeFingerprint(inode, key);
+  co_return is_unchanged || HasErrorCode(current, ESTALE)
+      ? Status()
+      : MakeError(ENOENT,
+                  "inode {} has changed, and has several links, is from before format 3 or has "
+                  "been moved by a repair",
+                  id.block);
+}
+
 Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
   if (!inode.identifies_entry || inode.link_count != 1) {
-    // The leaves show a change of its links, and its removal.
-    const Result<Inode> current =
-        co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), new_epoch_);
-    const uint64_t key = reader_.GetVolume().GetSuperblock().volume_key;
-    const bool is_unchanged =
-        current && ComputeFingerprint(*current, key) == ComputeFingerprint(inode, key);
-    co_return is_unchanged || HasErrorCode(current, ESTALE)
-        ? Status()
-        : MakeError(ENOENT,
-                    "inode {} has changed, and has several links or is from before format 3",
-                    id.block);
+    co_return co_await CheckFileUnchanged(id, inode);
   }
-  CO_ASSIGN_OR_RETURN(DirectoryHints* const hints, GetHints(inode.parent));
-  if (hints->has_all_names) {
+  // An open file without a name has changed. The leaves show its removal, or its first link.
+  if (inode.parent == InodeId()) {
     co_return Status();
   }
-  std::vector<DirectoryEntry> entries;
-  if (const Status status = co_await ReadEntriesBelow(inode.parent.GetAddress(kRootBucketIndex),
-                                                      old_epoch_, 0, &inode, entries);
-      !status) {
-    CO_ASSIGN_OR_RETURN(const std::optional<Inode> parent, co_await ReadOldDirectory(inode.parent));
-    co_return parent ? status : Status();
+  // Only the newer snapshot has the entry of a file that has moved into the project.
+  for (const uint32_t epoch : {old_epoch_, new_epoch_}) {
+    std::vector<DirectoryEntry> entries;
+    // An error has the effect of a missing entry.
+    std::ignore = co_await ReadEntriesBelow(inode.parent.GetAddress(kRootBucketIndex), epoch, 0,
+                                            &inode, entries);
+    if (const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
+        entry != entries.end()) {
+      CO_ASSIGN_OR_RETURN(DirectoryHints* const hints, GetHints(inode.parent));
+      AddName(*hints, entry->name);
+      co_return Status();
+    }
   }
-  const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
-  if (entry != entries.end()) {
-    AddName(*hints, entry->name);
+  const Result<std::optional<Inode>> parent = co_await ReadOldDirectory(inode.parent);
+  if (parent && !*parent) {
+    co_return Status();
   }
-  co_return Status();
+  // A repair moves an entry without a change of its inode.
+  co_return co_await CheckFileUnchanged(id, inode);
 }
 
 Task<Status> ChangeHintFinder::AddCopy(const RecordCopy& copy) {

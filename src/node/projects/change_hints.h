@@ -48,6 +48,8 @@ class ChangeHintFinder {
   Task<Status> ReadEntriesBelow(RecordAddress address, uint32_t epoch, size_t depth,
                                 const Inode* file, std::vector<DirectoryEntry>& entries);
   Task<Status> AddBucketCopy(const RecordCopy& copy);
+  // For a copied file whose entry is unknown.
+  Task<Status> CheckFileUnchanged(InodeId id, const Inode& inode);
   Task<Status> AddFileCopy(InodeId id, const Inode& inode);
   // Reads the parent of each directory that has none yet. Returns those directories by parent.
   Task<Result<std::map<InodeId, std::set<InodeId>>>> ReadParents();

@@ -51,8 +51,12 @@ void BackupOutput::AdvanceToNextPart(uint64_t size) {
 
 Status BackupOutput::Open(const BackupIdentity& backup) {
   const std::filesystem::path prefix(prefix_);
-  if (!prefix.has_filename() || prefix.filename() == "." || prefix.filename() == "..") {
-    return MakeError(EINVAL, "--output {} is a directory; expected the start of a file's name",
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(prefix, error);
+  if (!prefix.has_filename() || prefix == "-" || is_directory(status) || is_other(status)) {
+    return MakeError(EINVAL,
+                     "--output {} is a directory, device or stream; expected the start of a "
+                     "file's name, such as DIRECTORY/NAME",
                      QuoteText(prefix_));
   }
   const std::string directory = prefix.has_parent_path() ? prefix.parent_path() : ".";

@@ -47,6 +47,17 @@ Database::Value MakeNullIfEmpty(const std::string& bytes) {
 
 }  // namespace
 
+uint64_t ComputeEntryHash(const std::string& path, const FetchedFile& file) {
+  if (path.empty() || S_ISSOCK(file.mode)) {
+    return 0;
+  }
+  const std::string text = S_ISDIR(file.mode)
+                               ? GetLastName(path)
+                               : fmt::format("{}/{}/{}/{}", GetLastName(path), file.mode & S_IFMT,
+                                             file.size, file.modification_time);
+  return XXH3_64bits(text.data(), text.size());
+}
+
 Result<std::unique_ptr<ChangeSet>> ChangeSet::Create(std::optional<uint32_t> old_epoch) {
   std::unique_ptr<ChangeSet> changes(new ChangeSet(old_epoch));
   RETURN_IF_ERROR(changes->database_.RunScript(kChangeSchema));
@@ -80,16 +91,19 @@ Status ChangeSet::InsertOldRow(const std::string& old_path, const FetchedFile& f
 
 Status ChangeSet::AddNewName(const std::string& path, const FetchedFile& file,
                              const std::string& replaced_path) {
+  tree_hash_difference_ += ComputeEntryHash(path, file);
   return InsertNewRow(path, file, {ChangeKind::kAdded, /*is_member=*/true, replaced_path});
 }
 
 Status ChangeSet::AddRemovedName(const std::string& old_path, const FetchedFile& file) {
+  tree_hash_difference_ -= ComputeEntryHash(old_path, file);
   return InsertOldRow(old_path, file, "");
 }
 
 Status ChangeSet::AddKeptName(const std::string& path, const FetchedFile& old_file,
                               const FetchedFile& file) {
   if (old_file.fingerprint != file.fingerprint) {
+    tree_hash_difference_ += ComputeEntryHash(path, file) - ComputeEntryHash(path, old_file);
     return InsertNewRow(path, file, {ChangeKind::kModified, /*is_member=*/true});
   }
   // A new link of the file can refer to this name.
@@ -98,6 +112,7 @@ Status ChangeSet::AddKeptName(const std::string& path, const FetchedFile& old_fi
 
 Status ChangeSet::AddRenamedDirectory(const std::string& old_path, const FetchedFile& old_file,
                                       const std::string& path, const FetchedFile& file) {
+  tree_hash_difference_ += ComputeEntryHash(path, file) - ComputeEntryHash(old_path, old_file);
   RETURN_IF_ERROR(InsertOldRow(old_path, old_file, path));
   return InsertNewRow(path, file, {ChangeKind::kRenamed, old_file.fingerprint != file.fingerprint});
 }

@@ -1,6 +1,7 @@
 // The differences between two trees, of any number, and what a backup needs to reproduce them.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "tools/backup/database.h"
@@ -29,6 +30,10 @@ struct PlannedMember {
   std::string hard_link_source;
 };
 
+// Covers the last name of `path` and the type, and except for a directory the size and the
+// modification time. It is equal on all volumes, and 0 for the root and for a socket.
+uint64_t ComputeEntryHash(const std::string& path, const FetchedFile& file);
+
 // The Add calls are thread-safe, and name each path at most once. The Visit calls follow Finish.
 class ChangeSet {
  public:
@@ -56,6 +61,8 @@ class ChangeSet {
   Status Finish();
   // Whether each changed file with several links has all its names here, or an unchanged one.
   Result<bool> HasAllHardLinks();
+  // The sum of ComputeEntryHash over the new tree, less that over the old one.
+  [[nodiscard]] uint64_t GetTreeHashDifference() const { return tree_hash_difference_; }
 
   // Sorted by path. A renamed entry that has also changed comes again as kModified.
   Status VisitChanges(const std::function<Status(const Change&)>& visit);
@@ -78,6 +85,7 @@ class ChangeSet {
                       const std::string& new_path);
 
   const std::optional<uint32_t> old_epoch_;
+  std::atomic<uint64_t> tree_hash_difference_ = 0;
   std::mutex mutex_;
   Database database_;
 };

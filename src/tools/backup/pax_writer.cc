@@ -20,6 +20,11 @@ const void* GetHoleBuffer() {
   return kBuffer;
 }
 
+// A reader's iconv(3) drops the tag characters, from U+E0000 on, of a name that is marked as UTF-8.
+bool IsPreservedAsUtf8(const std::string& name) {
+  return IsUtf8(name) && name.find("\xf3\xa0") == std::string::npos;
+}
+
 void FillArchiveEntry(const Member& member, archive_entry* entry) {
   const struct stat& status = member.attributes.status;
   archive_entry_copy_pathname(entry, ("." + member.path).c_str());
@@ -106,8 +111,9 @@ Status PaxWriter::BeginMember(const Member& member) {
   const std::unique_ptr<archive_entry, void (*)(archive_entry*)> entry(archive_entry_new(),
                                                                        &archive_entry_free);
   FillArchiveEntry(member, entry.get());
-  const bool is_utf8 = IsUtf8(member.path) && IsUtf8(member.hard_link_source) &&
-                       IsUtf8(member.attributes.link_target);
+  const bool is_utf8 = IsPreservedAsUtf8(member.path) &&
+                       IsPreservedAsUtf8(member.hard_link_source) &&
+                       IsPreservedAsUtf8(member.attributes.link_target);
   handle_ = (is_utf8 ? utf8_handle_ : binary_handle_).get();
   position_ = 0;
   size_ = member.GetSize();

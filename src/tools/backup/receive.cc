@@ -53,10 +53,25 @@ Status ExtractAllMembers(BackupArchives& archives, const ReceiveTarget& target,
   return extractor.Finish();
 }
 
-Status ApplyBackup(BackupArchives& archives, ReceiveTarget& target, const ReceiveOptions& options,
+// Whether an earlier backup of `chain` has left a snapshot with the name that `archives` needs. The
+// source has deleted that snapshot before it reused the name.
+bool ReplacesSnapshot(const BackupArchives& archives, std::span<const BackupArchives> chain,
+                      const ReceiveTarget& target) {
+  return std::any_of(chain.data(), &archives, [&](const BackupArchives& earlier) {
+    const SnapshotIdentity& snapshot = earlier.GetIdentity().snapshot;
+    return snapshot.name == archives.GetIdentity().snapshot.name && target.HasSnapshot(snapshot.id);
+  });
+}
+
+Status ApplyBackup(BackupArchives& archives, std::span<const BackupArchives> chain,
+                   ReceiveTarget& target, const ReceiveOptions& options,
                    const BackupCallbacks& callbacks) {
   const BackupIdentity& backup = archives.GetIdentity();
   ASSIGN_OR_RETURN(ReceiveProgress progress, target.Begin(backup, callbacks));
+  if (ReplacesSnapshot(archives, chain, target)) {
+    callbacks.report_notice("replacing the earlier snapshot " + QuoteText(backup.snapshot.name));
+    RETURN_IF_ERROR(DeleteSnapshot({options.directory, backup.snapshot.name}));
+  }
   IntervalTimer timer;
   const auto count_operation = [&, count = uint64_t{0}]() mutable {
     if (++count; timer.IsDue()) {
@@ -78,16 +93,23 @@ Status ApplyBackup(BackupArchives& archives, ReceiveTarget& target, const Receiv
     RETURN_IF_ERROR(target.RemoveStaging(backup));
   }
   RETURN_IF_ERROR(MakeDirectoryWritable(target.GetRoot()));
+  if (progress.is_resumed) {
+    RETURN_IF_ERROR(target.CheckResult(backup, callbacks));
+  }
   RETURN_IF_ERROR(ApplyDirectoryAttributes(
       target.GetRoot(), AdjustOwner(archives.GetRoot(), options), /*is_new=*/false));
   return target.Finish(backup, callbacks);
 }
 
-Status CheckChainApplies(std::span<const BackupArchives> chain, const ReceiveTarget& target) {
-  for (const BackupArchives& archives : chain) {
-    RETURN_IF_ERROR(target.CheckNameIsFree(archives.GetIdentity()));
+Status CheckChainApplies(std::span<const BackupArchives> chain, size_t received_count,
+                         const ReceiveTarget& target) {
+  const std::span pending = chain.subspan(received_count);
+  for (const BackupArchives& archives : pending) {
+    if (!ReplacesSnapshot(archives, chain, target)) {
+      RETURN_IF_ERROR(target.CheckNameIsFree(archives.GetIdentity()));
+    }
   }
-  return chain.empty() ? Status() : target.CheckCanReceive(chain.front().GetIdentity());
+  return pending.empty() ? Status() : target.CheckCanReceive(pending.front().GetIdentity());
 }
 
 }  // namespace
@@ -103,9 +125,9 @@ Result<std::vector<ReceivedBackup>> ReceiveBackups(const ReceiveOptions& options
          !target.HasSnapshot(chain[received_count - 1].GetIdentity().snapshot.id)) {
     --received_count;
   }
-  const std::span<BackupArchives> pending = std::span(chain).subspan(received_count);
-  const Status applicability = CheckChainApplies(pending, target);
+  const Status applicability = CheckChainApplies(chain, received_count, target);
   if (!options.verifies_only) {
+    RETURN_IF_ERROR(target.CheckLocation());
     RETURN_IF_ERROR(applicability);
   }
   // A receive that reports success has always read its archives.
@@ -122,7 +144,7 @@ Result<std::vector<ReceivedBackup>> ReceiveBackups(const ReceiveOptions& options
     const bool is_pending = results.size() >= received_count;
     results.push_back({backup.snapshot.name, archives.GetSize(), kVerified});
     if (!options.verifies_only) {
-      RETURN_IF_ERROR(is_pending ? ApplyBackup(archives, target, options, callbacks)
+      RETURN_IF_ERROR(is_pending ? ApplyBackup(archives, chain, target, options, callbacks)
                                  : target.Finish(backup, callbacks));
       results.back().outcome = is_pending ? kReceived : kAlreadyReceived;
     }

@@ -29,15 +29,10 @@ std::string GetMarkerName(const BackupIdentity& backup) {
 std::string GetStagingName(const BackupIdentity& backup) { return "." + GetMarkerName(backup); }
 
 // Returns the path of a change other than that of the root or of `staging_name`, or nothing.
-Result<std::optional<std::string>> FindLocalChange(const SnapshotPath& base_path,
-                                                   const SnapshotPath& current_path,
-                                                   const std::string& staging_name,
-                                                   const BackupCallbacks& callbacks) {
-  ASSIGN_OR_RETURN(const SnapshotSource base, SnapshotSource::Open(base_path));
-  ASSIGN_OR_RETURN(const SnapshotSource current, SnapshotSource::Open(current_path));
-  ASSIGN_OR_RETURN(const auto changes, CompareSnapshots(&base, current, callbacks));
+Result<std::optional<std::string>> FindLocalChange(ChangeSet& changes,
+                                                   const std::string& staging_name) {
   std::optional<Change> found;
-  RETURN_IF_ERROR(changes->VisitChanges([&](const Change& change) {
+  RETURN_IF_ERROR(changes.VisitChanges([&](const Change& change) {
     // A changed directory is usually the effect of a later change in the list.
     if (!change.path.empty() && change.path != "/" + staging_name &&
         (!found || (found->is_directory && found->kind == ChangeKind::kModified))) {
@@ -71,7 +66,7 @@ Status ReceiveTarget::Refresh() {
   if (project) {
     snapshots_ = std::move(project->snapshots);
   }
-  // EINVAL: it is not a project. ENOTTY: it is on another filesystem, which only Begin minds.
+  // EINVAL: it is not a project. ENOTTY: it is on another filesystem, which CheckLocation reports.
   return project || project.error().code == EINVAL || project.error().code == ENOTTY
              ? Status()
              : tl::unexpected(project.error());
@@ -130,22 +125,50 @@ Status ReceiveTarget::CheckCanReceive(const BackupIdentity& backup) const {
                          QuoteText(backup.base.name));
 }
 
-Status ReceiveTarget::CheckUnchanged(const BackupIdentity& backup,
-                                     const BackupCallbacks& callbacks) {
-  const SnapshotPath base = {directory_, FindSnapshot(backup.base.id)->name};
+Result<std::unique_ptr<ChangeSet>> ReceiveTarget::ListChangesSince(
+    const std::string& name, const BackupCallbacks& callbacks) const {
+  ASSIGN_OR_RETURN(const SnapshotSource base, SnapshotSource::Open({directory_, name}));
   const SnapshotPath current = {directory_, kComparedSnapshotName};
   if (HasSnapshotNamed(current.name)) {
     RETURN_IF_ERROR(DeleteSnapshot(current));
   }
   RETURN_IF_ERROR(CreateSnapshot(current));
-  const auto change = FindLocalChange(base, current, GetStagingName(backup), callbacks);
+  auto changes = SnapshotSource::Open(current).and_then(
+      [&](const SnapshotSource& snapshot) { return CompareSnapshots(&base, snapshot, callbacks); });
   RETURN_IF_ERROR(DeleteSnapshot(current));
-  RETURN_IF_ERROR(change);
-  return !*change ? Status()
-                  : MakeError(EEXIST,
-                              "{} has changed since the base {}; receive the backups into a new "
-                              "directory",
-                              QuoteText(directory_ + change->value()), QuoteText(base.name));
+  return changes;
+}
+
+Status ReceiveTarget::CheckUnchanged(const BackupIdentity& backup,
+                                     const BackupCallbacks& callbacks) const {
+  const std::string& base_name = FindSnapshot(backup.base.id)->name;
+  ASSIGN_OR_RETURN(const auto changes, ListChangesSince(base_name, callbacks));
+  ASSIGN_OR_RETURN(const auto path, FindLocalChange(*changes, GetStagingName(backup)));
+  return !path ? Status()
+               : MakeError(EEXIST,
+                           "{} has changed since the base {}; receive the backups into a new "
+                           "directory",
+                           QuoteText(directory_ + *path), QuoteText(base_name));
+}
+
+Status ReceiveTarget::CheckResult(const BackupIdentity& backup,
+                                  const BackupCallbacks& callbacks) const {
+  ASSIGN_OR_RETURN(const auto changes, ListChangesSince(GetMarkerName(backup), callbacks));
+  // The marker contains the staging directory.
+  const uint64_t staging_hash = ComputeEntryHash("/" + GetStagingName(backup), {.mode = S_IFDIR});
+  return changes->GetTreeHashDifference() + staging_hash == backup.tree_hash_difference
+             ? Status()
+             : MakeError(EEXIST,
+                         "files in {} have been removed or changed during the unfinished receive "
+                         "of {}; receive the backups into a new directory",
+                         QuoteText(directory_), QuoteText(backup.snapshot.name));
+}
+
+Status ReceiveTarget::CheckLocation() const {
+  const std::filesystem::path parent = std::filesystem::path(directory_).parent_path();
+  const std::string directory = root_.Get() >= 0 ? directory_ : (parent / ".").string();
+  RETURN_IF_ERROR(ListProjects(directory, {}));
+  return {};
 }
 
 Status ReceiveTarget::CreateAndLock() {
@@ -170,7 +193,7 @@ Result<ReceiveProgress> ReceiveTarget::LoadProgress(const BackupIdentity& backup
   Result<OwnedDescriptor> staging =
       OpenWithinMount(root_.Get(), GetStagingName(backup), O_RDONLY | O_DIRECTORY);
   if (HasErrorCode(staging, ENOENT)) {
-    return ReceiveProgress{.step = ReceiveStep::kComplete};
+    return ReceiveProgress{.step = ReceiveStep::kComplete, .is_resumed = true};
   }
   ASSIGN_OR_RETURN(staging_, AddPathToError(GetStagingName(backup), std::move(staging)));
   std::array<char, 64> text{};

@@ -2,7 +2,8 @@
 //
 // A receive creates a staging directory, whose extended attribute records its progress, and then a
 // marker snapshot. At its end it removes the directory, creates the backup's snapshot and deletes
-// the marker. So a marker without the directory says that only those last steps remain.
+// the marker. So a marker without the directory says that only those last steps remain, unless a
+// user has removed it, which CheckResult detects.
 #pragma once
 
 #include "tools/backup/comparison.h"
@@ -25,6 +26,8 @@ class ReceiveTarget {
   static Result<ReceiveTarget> Open(std::string directory);
 
   [[nodiscard]] bool HasSnapshot(uint64_t id) const { return FindSnapshot(id) != nullptr; }
+  // Fails unless the directory, or the parent of a missing one, is in a Diskbound mount.
+  [[nodiscard]] Status CheckLocation() const;
   // Fails unless `backup` continues what the target has. Changes nothing.
   [[nodiscard]] Status CheckCanReceive(const BackupIdentity& backup) const;
   // Fails if another snapshot has the name that `backup` needs.
@@ -38,6 +41,9 @@ class ReceiveTarget {
   [[nodiscard]] Status SaveProgress(const ReceiveProgress& progress) const;
   // Moves the progress to ReceiveStep::kComplete.
   [[nodiscard]] Status RemoveStaging(const BackupIdentity& backup) const;
+  // Follows RemoveStaging. Fails unless the changes since the marker are those of `backup`.
+  [[nodiscard]] Status CheckResult(const BackupIdentity& backup,
+                                   const BackupCallbacks& callbacks) const;
   // Creates the snapshot unless it exists, and holds it in place of the base.
   Status Finish(const BackupIdentity& backup, const BackupCallbacks& callbacks);
 
@@ -46,7 +52,11 @@ class ReceiveTarget {
   [[nodiscard]] const project_protocol::SnapshotInfo* FindSnapshot(uint64_t id) const;
   [[nodiscard]] bool HasSnapshotNamed(const std::string& name) const;
   [[nodiscard]] Status CheckEmpty(const BackupIdentity& backup) const;
-  Status CheckUnchanged(const BackupIdentity& backup, const BackupCallbacks& callbacks);
+  // Compares the snapshot `name` with a temporary one.
+  [[nodiscard]] Result<std::unique_ptr<ChangeSet>> ListChangesSince(
+      const std::string& name, const BackupCallbacks& callbacks) const;
+  [[nodiscard]] Status CheckUnchanged(const BackupIdentity& backup,
+                                      const BackupCallbacks& callbacks) const;
   Status CreateAndLock();
   Result<ReceiveProgress> LoadProgress(const BackupIdentity& backup);
 

@@ -207,6 +207,20 @@ Result<std::optional<SnapshotSource>> OpenSendBase(const SendOptions& options,
   return base;
 }
 
+// Also releases the snapshots in between, which an unfinished send has left held.
+Status ReleaseSupersededBases(const SnapshotSource& base, const SnapshotSource& snapshot,
+                              const BackupCallbacks& callbacks) {
+  const std::string& directory = snapshot.GetPath().directory;
+  ASSIGN_OR_RETURN(const auto project, GetProject(directory, {.includes_snapshots = true}));
+  for (const project_protocol::SnapshotInfo& info : project.snapshots) {
+    const bool is_between = info.epoch > base.GetEpoch() && info.epoch < snapshot.GetEpoch();
+    if (info.is_send_base && (is_between || info.id == base.GetIdentity().id)) {
+      SetBaseHold({directory, info.name}, /*is_held=*/false, callbacks);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void SetBaseHold(const SnapshotPath& path, bool is_held, const BackupCallbacks& callbacks) {
@@ -237,6 +251,7 @@ Result<SendReport> SendSnapshot(const SendOptions& options, const BackupCallback
   SendReport report;
   ASSIGN_OR_RETURN(const PlanSummary plan, SummarizePlan(*changes, report));
   identity.plan_hash = plan.hash;
+  identity.tree_hash_difference = changes->GetTreeHashDifference();
   ASSIGN_OR_RETURN(const BackupPosition position, output.Resume(identity));
   report.resumed_member_count = position.member_count;
   if (!output.IsComplete()) {
@@ -246,7 +261,7 @@ Result<SendReport> SendSnapshot(const SendOptions& options, const BackupCallback
                                   std::bind_front(&ChangeSet::VisitOperations, changes.get())));
   }
   if (base) {
-    SetBaseHold(base->GetPath(), /*is_held=*/false, callbacks);
+    RETURN_IF_ERROR(ReleaseSupersededBases(*base, snapshot, callbacks));
   }
   report.archive_paths = output.GetPaths();
   report.archive_bytes = output.GetSize();

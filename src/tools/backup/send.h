@@ -28,7 +28,8 @@ struct SendReport {
 };
 
 // Continues an interrupted send with the same snapshots and prefix. On success the archives are
-// durable, the snapshot is held as the next base, and the base is no longer held as one.
+// durable, the snapshot is held as the next base, and neither the base nor a snapshot in
+// between is still held as one.
 Result<SendReport> SendSnapshot(const SendOptions& options, const BackupCallbacks& callbacks);
 
 // Sets or ends the hold of the next base. A failure, such as EROFS, is only a notice.

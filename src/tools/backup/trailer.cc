@@ -18,6 +18,7 @@ void VisitTrailerFields(auto& trailer, const auto& visit) {
   visit("base_id", trailer.backup.base.id);
   visit("base_name", trailer.backup.base.name);
   visit("plan_hash", trailer.backup.plan_hash);
+  visit("tree_hash_difference", trailer.backup.tree_hash_difference);
   visit("part_number", trailer.part_number);
   visit("is_last_part", trailer.is_last_part);
   visit("end_member_count", trailer.end_position.member_count);

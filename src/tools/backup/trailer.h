@@ -28,6 +28,8 @@ struct BackupIdentity {
   SnapshotIdentity base;
   // A hash of the list of members and operations.
   uint64_t plan_hash = 0;
+  // See ChangeSet::GetTreeHashDifference.
+  uint64_t tree_hash_difference = 0;
 };
 
 // How much of a backup precedes a position in its archives.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "tools/admin/node_client.h"
 #include "tools/backup/ordered_jobs.h"
 
 namespace diskbound {
@@ -28,6 +29,17 @@ Result<OwnedDescriptor> OpenOperationDirectory(const OwnedDescriptor& root, cons
   return directory;
 }
 
+// `fsck --repair` removes an entry from the source's base too, so no operation names that entry.
+Status RemoveBaseDirectory(const OwnedDescriptor& parent, const std::string& name) {
+  if (Status status = CheckCall(unlinkat(parent.Get(), name.c_str(), AT_REMOVEDIR), "remove it");
+      !HasErrorCode(status, ENOTEMPTY)) {
+    return status;
+  }
+  RETURN_IF_ERROR(CallNode(parent.GetPath(), admin_protocol::kRemoveTree, NodeAccess::kChange,
+                           Bytes(name.begin(), name.end())));
+  return {};
+}
+
 Status ApplyTreeOperation(const TreeOperation& operation, const OwnedDescriptor& root,
                           const OwnedDescriptor& staging) {
   using enum TreeOperation::Kind;
@@ -40,7 +52,7 @@ Status ApplyTreeOperation(const TreeOperation& operation, const OwnedDescriptor&
     case kUnlink:
       return CheckCall(unlinkat(parent.Get(), name.c_str(), 0), "remove it");
     case kRemoveDirectory:
-      return CheckCall(unlinkat(parent.Get(), name.c_str(), AT_REMOVEDIR), "remove it");
+      return RemoveBaseDirectory(parent, name);
     case kDetach:
       // A move of a directory also needs the permission to write to it.
       if (geteuid() != 0) {

@@ -23,9 +23,12 @@ void LinkCountCheck::ReportMismatches() {
     analysis_.Report(
         ProblemType::kWrongLinkCount, *count->file,
         fmt::format("link_count is {}, but it has {} entries", count->recorded, count->found));
-    analysis_.AddFix(
-        EditRecord<Inode>(RepairStage::kAccounting, count->file->id.GetAddress(),
-                          [found = count->found](Inode& inode) { inode.link_count = found; }));
+    analysis_.AddFix(EditRecord<Inode>(RepairStage::kAccounting, count->file->id.GetAddress(),
+                                       [found = count->found](Inode& inode) {
+                                         inode.link_count = found;
+                                         // Its hashes and parent still include the lost entries.
+                                         inode.identifies_entry = false;
+                                       }));
   }
 }
 

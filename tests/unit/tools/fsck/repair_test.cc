@@ -53,6 +53,17 @@ TEST_P(RepairedDamageTest, LeavesCleanVolumeAndKeepsIntactFiles) {
 INSTANTIATE_TEST_SUITE_P(Repair, RepairedDamageTest, testing::ValuesIn(GetDamageCases()),
                          testing::PrintToStringParamName());
 
+TEST(RepairLinkCountTest, FileThatHasLostAnEntryNoLongerIdentifiesItsOthers) {
+  SampleVolume volume;
+  volume.EditInode(volume.file, [](Inode& inode) {
+    inode.link_count = 2;
+    inode.identifies_entry = true;
+  });
+  ASSERT_THAT(RunRepair(volume), Succeeds());
+  EXPECT_EQ(volume.GetInode(volume.file).link_count, 1);
+  EXPECT_FALSE(volume.GetInode(volume.file).identifies_entry);
+}
+
 TEST(RepairPoolTest, FreesDamagedPoolOnlyIfItsNodeCannotWrite) {
   for (const bool has_valid_checksum : {false, true}) {
     SampleVolume volume;

@@ -19,5 +19,4 @@ Removing the key would make the position after an append wrong.
 
 **Test.** `SharedFilesTest.SlowAppenderKeepsTheLockFromItsOpenToItsWrite`, with the mutant `release_postponed_for_write`.
 
-**The margin is small.** `LimitTest.test_slow_appender_gets_no_eagain` got `ETIMEDOUT` in 1 of 9 runs on a loaded machine before the last change; its lease period is 8 s.
-Release 0.3.2 also takes 7 to 9 s per slow write there. Peers that have not polled the claim table overtake the slow node for up to 2.6 s after its claim.
+[Bug 2260](bug-2260-slow-appender-is-overtaken.md) later widened the margin at 100 ms of latency.

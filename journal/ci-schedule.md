@@ -134,3 +134,27 @@ The first whole run on format 3 took 2,636 s with warm builds, and failed. No fa
 | The mutant `mount_through_second_copy` survived. | Its test was not linked into the mutants' program. A survivor runs the whole suite, so the stage took 917 s. | The test is linked. |
 | The mutant `zero_shrink_end` survived. | The test delayed the fault's repeated read by 300 ms, until the race was over. The first guess, a new delay of 10 ms in the simulated kernel, was wrong: removing it changed nothing. | A second schedule without that delay. The first stays. |
 | Under ThreadSanitizer, seeds 70, 139 and 185 counted as hung. | Seed 70 takes 4.3 s of CPU time in the normal build, and the sanitizer's factor of about 30 reaches the limit of 120 s. | That build's limit is five times as high, which equals 20 s in the normal build. The normal and ASan builds run the same seeds with 120 s. |
+
+## Failures without a new bug
+
+One run failed in the ASan stage on a commit that had passed three times, in a run that stolen CPU time made 1.5 times slower. Its log does not name the test.
+The candidates came from reading the real-time tests, and from comparing each test's duration with the timeouts around it.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `test_slow_appender_gets_no_eagain`, three times per build | A bug in the product left 0.6 s of a limit of 16 s. This is the likeliest cause of that run. | [Bug 2260](bug-2260-slow-appender-is-overtaken.md). |
+| `FixedSeedTest`, `SameSeedsGiveTheSameRun` | Under TSan, 50 seeds took 558 s, and `RunCommand` kills a command after 600 s. | The same seeds, 10 per test. |
+| `KernelSimulationTest` | 619 s under TSan, with ctest's timeout of 900 s. | 1,800 s. It stays one test, because seven mutants name it. |
+| The coherence case `vectored_append_atomicity` | 45 s under ASan and more under TSan, with a timeout of 120 s. Each of its 900 appends hands the lock over. | The timeout, which only ends a hang, is 600 s. |
+| `test_programs_wait_for_the_end_of_a_lun_outage`, and every history with a short lease | Their disk servers shared the host's disk. A probe's `fdatasync` took up to 590 ms during the ctest stages, and rarely over 80 ms beside the builds. | The data directories are on a tmpfs, which survives the kill of a server as the page cache does. |
+| `MainJobTest` | The same, and four loaded nodes had one core reserved. | The same, and the reservation of a busy history. |
+| LIO's `test_preemption_waits_for_a_write_inside_the_target` | LIO answers no NOP-Out while the preemption waits, and the initiator drops the path after 7 s. The test holds the write for 2.3 s on an idle machine. 6.5 s more gave the `ETIMEDOUT` that CI had shown. | That initiator sends no NOP-Out. The longer hold then passes. |
+
+The outage test also fails with 30 ms of latency on each write, under TSan. After the outage, about 20 transactions of one node change the same record, and they retry
+in no order. One of them can lose for the whole lease period of 4 s, and `ETIMEDOUT` is then the documented result. That stays open.
+
+| rejected | why |
+| --- | --- |
+| A lower priority for the tests in virtual time | During the ctest stages, a probe's wakeups were at most 50 ms late in 187 of 197 intervals of 5 s, and never over 310 ms. No priority returns time that the host takes. |
+| A fixed seed for `run_history.py` | Thread scheduling decides what a run finds. The seed only orders the faults, and it is printed. |
+| All temporary directories on a tmpfs | Before Linux 6.6 it has no user attributes, which the tests of restores need. |

@@ -498,3 +498,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2174: send took a directory, a device or `-` for a prefix](bug-2174-output-is-no-prefix.md)
 - [Bug 2176: a write to an unlinked file made send compare all files](bug-2176-unlinked-file-forces-full-comparison.md)
 - [Bug 2177: after a repair, incremental backups omitted changed files](bug-2177-stale-entry-identity-after-repair.md)
+- [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)

@@ -5,7 +5,8 @@
 namespace diskbound {
 namespace {
 
-constexpr int kSeedsPerTest = 50;
+// Under ThreadSanitizer, 50 seeds take nearly as long as the timeout of RunCommand.
+constexpr int kSeedsPerTest = 10;
 
 CommandOutput RunSeeds(int first_seed, int seed_count, int job_count) {
   return RunDiskbound({"simulate", "--json", "--seed", std::to_string(first_seed), "--count",
@@ -22,12 +23,16 @@ TEST_P(FixedSeedTest, Passes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(0, 500, kSeedsPerTest));
 
+using RepeatedSeedTest = testing::TestWithParam<int>;
+
 // The two processes differ in their addresses, and so in the order of their hash tables.
-TEST(SimulateCommandTest, SameSeedsGiveTheSameRun) {
-  const CommandOutput first = RunSeeds(1000, 30, 1);
+TEST_P(RepeatedSeedTest, SameSeedsGiveTheSameRun) {
+  const CommandOutput first = RunSeeds(GetParam(), kSeedsPerTest, 1);
   ASSERT_THAT(first, ExitsWith(0));
-  EXPECT_EQ(RunSeeds(1000, 30, 2).standard_output, first.standard_output);
+  EXPECT_EQ(RunSeeds(GetParam(), kSeedsPerTest, 2).standard_output, first.standard_output);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedSeedTest, testing::Range(1000, 1030, kSeedsPerTest));
 
 TEST(SimulateCommandTest, RejectsInvalidRanges) {
   EXPECT_THAT(RunSeeds(-1, 1, 1), testing::Not(ExitsWith(0)));

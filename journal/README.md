@@ -499,3 +499,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2176: a write to an unlinked file made send compare all files](bug-2176-unlinked-file-forces-full-comparison.md)
 - [Bug 2177: after a repair, incremental backups omitted changed files](bug-2177-stale-entry-identity-after-repair.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
+- [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)

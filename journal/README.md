@@ -501,5 +501,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
 - [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
 - [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
+- [Bug 2233: the simulator rejected `ENOSPC` from a truncation on a full thin pool](bug-2233-checker-omits-usage-counters.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)

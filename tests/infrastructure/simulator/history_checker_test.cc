@@ -524,6 +524,16 @@ TEST_F(HistoryCheckerTest, MediumErrorDoesNotExplainEnospc) {
   ExpectCheckResult("valid");
 }
 
+// Bug 2233.
+TEST_F(HistoryCheckerTest, FullThinPoolCanRefuseTheUsageCounterOfAWrite) {
+  history.faults.push_back({});
+  Append().error = ENOSPC;
+  history.refusals[{.use = SectorUse::kDirectory, .block = kDirectory.block}] = {};
+  ExpectCheckResult("no fault explains");
+  history.refusals[{.use = SectorUse::kDirectory, .block = kDirectory.block, .error = ENOSPC}] = {};
+  ExpectCheckResult("valid");
+}
+
 TEST_F(HistoryCheckerTest, RejectsEnolckBeforeTheLockListIsFull) {
   for (size_t index = 1; index < NodeLock::kMaxCount; ++index) {
     Lock(Incarnation(1), LockMode::kExclusive, 2 * index);

@@ -28,6 +28,8 @@ tl::unexpected<Error> DescribeTrimFailure() {
       return MakeError(EPERM, "only root can trim a volume");
     case ENOTSUP:
       return MakeError(ENOTSUP, "its LUN is not thin, or has no UNMAP that zeroes sectors");
+    case EREMOTEIO:
+      return MakeError(EREMOTEIO, "its LUN refused an UNMAP; no data is affected");
     case EBUSY:
       return MakeError(EBUSY, "a write of its node has had no answer; retry, or use another host");
     default:

@@ -13,8 +13,16 @@ Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device) {
   }
   Sector expected{};
   std::ranges::generate(expected, [&] { return runtime.GenerateRandom(256); });
-  co_return co_await device.CompareAndWrite(kSuperblockSector, expected, contents) ==
-      IoStatus::kNoSpace;
+  IoStatus status = co_await device.CompareAndWrite(kSuperblockSector, expected, contents);
+  // As in a join, the drain keeps the new key from readmitting this host's earlier commands.
+  if (status == IoStatus::kReservationConflict && device.HasReservations() &&
+      co_await device.Drain()) {
+    // On a write-protected SCSI LUN, this registers the key and then fails with EROFS.
+    std::ignore = co_await device.Register(runtime.GenerateRandom() | 1);
+    status = co_await device.CompareAndWrite(kSuperblockSector, expected, contents);
+    std::ignore = co_await device.Register(0);
+  }
+  co_return status == IoStatus::kNoSpace;
 }
 
 Task<Result<uint64_t>> SnapshotDevice::ReadActivityDigest() {
@@ -44,12 +52,12 @@ Task<Status> SnapshotDevice::StartWatching() {
 }
 
 Task<> SnapshotDevice::WatchActivity(uint64_t first_digest) {
-  while (!has_changed_) {
+  for (Result<uint64_t> digest = first_digest; !digest || *digest == first_digest;) {
     co_await runtime_.Sleep(superblock_.GetHeartbeatInterval());
-    const Result<uint64_t> digest = co_await ReadActivityDigest();
-    has_changed_ = digest && *digest != first_digest;
+    digest = co_await ReadActivityDigest();
   }
   spdlog::error("the write-protected LUN has changed, so all reads fail; mount it again");
+  changed_.Set();
 }
 
 Task<IoStatus> SnapshotDevice::ReadWithWrites(SectorNumber sector, std::span<uint8_t> destination,
@@ -60,7 +68,7 @@ Task<IoStatus> SnapshotDevice::ReadWithWrites(SectorNumber sector, std::span<uin
        written != written_sectors_.end() && written->first < end; ++written) {
     std::ranges::copy(written->second, &destination[(written->first - sector) * kSectorSize]);
   }
-  co_return has_changed_ ? IoStatus::kFailed : status;
+  co_return HasChanged() ? IoStatus::kFailed : status;
 }
 
 Task<IoStatus> SnapshotDevice::Execute(Command command) {
@@ -71,7 +79,8 @@ Task<IoStatus> SnapshotDevice::Execute(Command command) {
   Sector current{};
   if (const IoStatus status = co_await ReadWithWrites(command.sector, current, command.priority);
       status != IoStatus::kOk) {
-    co_return status;
+    // A conflict ends the node's incarnation at once, which drops the kernel's pages.
+    co_return HasChanged() ? IoStatus::kReservationConflict : status;
   }
   if (command.kind == Command::Kind::kCompareAndWrite &&
       !std::ranges::equal(current, command.expected)) {

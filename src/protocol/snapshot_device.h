@@ -4,12 +4,13 @@
 #include <absl/container/btree_map.h>
 
 #include "base/runtime.h"
+#include "base/synchronization.h"
 #include "format/superblock.h"
 
 namespace diskbound {
 
 // Whether the LUN refuses a compare-and-write before it compares, as it does if it is
-// write-protected. Changes nothing.
+// write-protected. Changes no sector. If a reservation hides the answer, registers a temporary key.
 Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device);
 
 // Keeps all writes in memory. The node joins, and recovers the nodes that were mounted when the
@@ -18,10 +19,12 @@ Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device);
 class SnapshotDevice final : public BlockDevice {
  public:
   SnapshotDevice(Runtime& runtime, BlockDevice& device, const Superblock& superblock)
-      : runtime_(runtime), device_(device), superblock_(superblock) {}
+      : runtime_(runtime), device_(device), superblock_(superblock), changed_(runtime) {}
 
   // Fails with EBUSY if nodes use the LUN. Otherwise spawns the task that watches it.
   Task<Status> StartWatching();
+  [[nodiscard]] bool HasChanged() const { return changed_.IsSet(); }
+  Task<> WaitForChange() { return changed_.Wait(); }
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return device_.GetSectorCount(); }
   [[nodiscard]] uint64_t GetLunId() const override { return device_.GetLunId(); }
@@ -45,7 +48,7 @@ class SnapshotDevice final : public BlockDevice {
   BlockDevice& device_;
   const Superblock superblock_;
   absl::btree_map<SectorNumber, Sector> written_sectors_;
-  bool has_changed_ = false;
+  Event changed_;
 };
 
 }  // namespace diskbound

@@ -133,7 +133,7 @@ def check_root_keeps_a_reserve(cluster):
         f"the user's statvfs: {space}",
     )
     expect_equal(
-        get_outcome(write_file, f"{root}/root", bytes(50_000_000)), "ok", "root's write"
+        get_outcome(write_file, f"{root}/root", bytes(15_000_000)), "ok", "root's write"
     )
     expect_equal(
         client.get_outcome(os.mkdir, f"{root}/new"), "ENOSPC", "the user's mkdir"

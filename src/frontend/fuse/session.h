@@ -1,6 +1,8 @@
 // The connection between the kernel and a Filesystem.
 #pragma once
 
+#include <linux/fuse.h>
+
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "base/event_loop.h"
@@ -24,6 +26,8 @@ class FuseSession {
   Status Attach(const MountOptions& options, const CallCounterSource& call_counters);
   // Answers every request for a change with EROFS, even after a remount for writing.
   void RefuseChanges() { refuses_changes_ = true; }
+  // Abandons the running requests, and answers every later one with EIO until the unmount.
+  void FailRequests();
   // Fails if the kernel lacks a behaviour on which the mount relies. Requires Attach().
   Task<Status> TestKernel();
   // Stops accepting requests. The kernel's unmount has the same effect.
@@ -44,6 +48,8 @@ class FuseSession {
   Task<Status> ServeSyncTrigger();
   // The request is the first `size` bytes of the receive buffer.
   void DispatchRequest(size_t size);
+  // Returns the errno value with which `header` is answered without a handler, or 0.
+  [[nodiscard]] int GetRefusalCode(const fuse_in_header& header) const;
   void Detach();
   void DetachBlockMount(int descriptor);
 
@@ -59,6 +65,7 @@ class FuseSession {
   std::optional<uint64_t> destroy_request_id_;
   Status stop_status_;
   bool refuses_changes_ = false;
+  bool fails_requests_ = false;
 };
 
 }  // namespace diskbound

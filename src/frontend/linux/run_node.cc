@@ -18,6 +18,7 @@
 #include "frontend/linux/orphaned_pages.h"
 #include "frontend/linux/perf_call_counters.h"
 #include "frontend/locks/lock_registry.h"
+#include "node/api/free_slot.h"
 #include "protocol/read_superblock.h"
 #include "protocol/snapshot_device.h"
 
@@ -123,6 +124,13 @@ Task<> LeaveCluster(Filesystem& filesystem, EventLogFlusher& flusher, Status& st
   finished.Set();
 }
 
+Task<> FailRequestsAfterChange(SnapshotDevice& snapshot, FuseSession& session) {
+  co_await snapshot.WaitForChange();
+  // The node would log each failed command as damage.
+  spdlog::set_level(spdlog::level::off);
+  session.FailRequests();
+}
+
 Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions& options,
                       const CallCounterSource& call_counters,
                       const std::function<void()>& report_mounted) {
@@ -140,13 +148,15 @@ Status AttachAndServe(EventLoop& loop, FuseSession& session, const MountOptions&
   return stop_status;
 }
 
+// `snapshot` is null unless the node runs on it.
 Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions& options,
                      const CallCounterSource& call_counters, HelperConnection helper_connection,
-                     Duration leave_timeout, bool is_snapshot, EventLog& event_log,
+                     Duration leave_timeout, SnapshotDevice* snapshot, EventLog& event_log,
                      const std::function<void()>& report_mounted) {
   FuseSession session(loop, filesystem, helper_connection);
-  if (is_snapshot) {
+  if (snapshot != nullptr) {
     session.RefuseChanges();
+    loop.Spawn(FailRequestsAfterChange(*snapshot, session));
   }
   EventLogFlusher flusher = {event_log, Event(loop), Event(loop)};
   Event has_left(loop);
@@ -163,6 +173,9 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
   });
   loop.Spawn(flusher.Run(filesystem));
   const Status serve_status = AttachAndServe(loop, session, options, call_counters, report_mounted);
+  if (snapshot != nullptr && snapshot->HasChanged()) {
+    return serve_status;
+  }
   loop.Spawn(LeaveCluster(filesystem, flusher, leave_status, has_left));
   loop.Run(has_left.WaitFor(leave_timeout));
   return serve_status ? leave_status : serve_status;
@@ -207,12 +220,13 @@ Status JoinAndServe(MountOptions options, EventLog& event_log,
     spdlog::info("{} is write-protected, so this node joins only in memory",
                  options.device_location);
     RETURN_IF_ERROR(loop.Run(snapshot.StartWatching()));
+    RETURN_IF_ERROR(loop.Run(EnsureFreeSlot(loop, snapshot, superblock)));
   }
   RETURN_IF_ERROR(loop.Run(RetryWhileNodeLeaves(loop, [&] { return filesystem.Mount(); })));
   const Duration leave_timeout = std::max<Duration>(
       timing.max_call_time, options.io_timeout.value_or(device->GetFailoverTimeout()));
   return ServeAndLeave(loop, filesystem, options, call_counters, helper_connection, leave_timeout,
-                       is_snapshot, event_log, report_mounted);
+                       is_snapshot ? &snapshot : nullptr, event_log, report_mounted);
 }
 
 }  // namespace

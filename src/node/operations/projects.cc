@@ -9,6 +9,7 @@
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
 #include "node/operations/project_root.h"
+#include "node/operations/quota_checks.h"
 #include "node/projects/snapshot_changes.h"
 #include "node/quota/usage_reader.h"
 #include "node/versions/retention_list.h"
@@ -60,6 +61,10 @@ Task<Status> RequestEnclosingRecount(Node& node, Session& session, InodeId direc
   const Credentials root;
   CO_ASSIGN_OR_RETURN(const auto enclosing,
                       co_await FindEnclosingProject(node, session, root, *catalog, inode.parent));
+  // No recount replaces the id of a deleted project in its files, and a new project reuses that id.
+  if (!IsProjectRoot(inode) && !enclosing.first.HasUsage()) {
+    co_return co_await TransferStoredProjects(node, session, directory, enclosing.first.id);
+  }
   co_return co_await node.recounter.RequestRecount(session, enclosing.first.root,
                                                    /*only_if_counted=*/true);
 }

@@ -6,6 +6,7 @@
 #include "base/concurrency.h"
 #include "node/api/filesystem.h"
 #include "node/operations/call.h"
+#include "node/operations/root_reserve.h"
 #include "node/operations/small_file.h"
 #include "node/operations/unnamed_file.h"
 #include "node/volume/backoff.h"
@@ -27,6 +28,9 @@ Task<Result<Attributes>> PublishLargeFile(Filesystem& filesystem, Node& node,
   CO_ASSIGN_OR_RETURN(
       const EntryName entry,
       co_await RunCall<ResolvePublishPath>(node, CallType::kQuery, caller, directory, file.path));
+  // The writes below are root's.
+  CO_RETURN_IF_ERROR(co_await RunCall<CheckRootReserve>(node, CallType::kQuery, caller,
+                                                        1 + GetBlockCount(file.data.size())));
   CO_ASSIGN_OR_RETURN(const OpenedFile opened, co_await filesystem.CreateUnnamed(
                                                    caller, entry.directory, file.mode, O_WRONLY));
   const absl::Cleanup release_file = [&] {

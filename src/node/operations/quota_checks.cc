@@ -1,20 +1,18 @@
 #include "node/operations/quota_checks.h"
 
-#include <linux/capability.h>
 #include <spdlog/spdlog.h>
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/directory/listing.h"
-#include "node/inode/permissions.h"
-#include "node/lock/size_push.h"
 #include "node/operations/project_root.h"
+#include "node/operations/space_checks.h"
 #include "node/quota/usage_reader.h"
 
 namespace diskbound {
 namespace {
 
-// A rename counts at most this many inodes, while the kernel holds its locks.
+// A call walks at most this many inodes. During a rename, the kernel holds its locks.
 constexpr uint64_t kMaxCountedInodeCount = 100'000;
 
 // How many more blocks a file with the committed value `inode` can have at `size`.
@@ -35,25 +33,6 @@ int64_t GetBufferedGrowth(const File& file) {
 bool HasChargedWrites(const File& file, ProjectId project) {
   return file.quota_project == project && file.buffer && file.buffer->HasWrites() &&
          file.buffer->GetLockedInode().GetValue().link_count > 0;
-}
-
-Task<Status> CommitProjectWrites(Node& node, Session& session, ProjectId project) {
-  std::vector<std::shared_ptr<File>> files;
-  for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
-    if (HasChargedWrites(*lock.file, project)) {
-      files.push_back(lock.file);
-    }
-  }
-  co_return co_await ForEachConcurrently(
-      files, files.size(), [&](const std::shared_ptr<File>& file) -> Task<Status> {
-        const Semaphore::Permit permit = co_await file->mutex.Acquire();
-        if (HasChargedWrites(*file, project)) {
-          // The error belongs to the writer of that file, whose blocks then stay pending.
-          std::ignore = co_await node.locks.Commit(*file, LockAction::kKeep);
-          ScheduleSizePush(session, file);
-        }
-        co_return Status();
-      });
 }
 
 Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space) {
@@ -94,6 +73,18 @@ Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatis
   co_return Status();
 }
 
+Task<Status> CountLiveTree(Node& node, Session& session, InodeId root, StoredProjectVisitor visit,
+                           TreeCount& count) {
+  const CallContext& call = co_await GetCallContext();
+  const TreeSource source = {
+      .read_entries = [&](InodeId directory) -> Task<Result<std::vector<DirectoryEntry>>> {
+        CO_RETURN_IF_ERROR(call.CheckNotCancelled());
+        co_return co_await ReadEntries(session, node.trie, directory);
+      },
+      .read_inode = [&](InodeId file) { return node.reader.ReadValue<Inode>(file.GetAddress()); }};
+  co_return co_await CountTree(source, root, kMaxCountedInodeCount, visit, count);
+}
+
 Task<Status> RequestProjectRecount(Node& node, Session& session, ProjectId id) {
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
   const ProjectEntry* const project = catalog->FindProject(id);
@@ -114,34 +105,6 @@ Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory) 
     spdlog::warn("the project of directory {} may need `project recount`: {}", directory.block,
                  status.error().ToString());
   }
-}
-
-uint64_t GetRootReserveSize(uint64_t capacity) {
-  constexpr uint64_t kGigabyteBlockCount = 1'000'000'000 / kBlockSize;
-  // The writes that nodes have not reported yet would use up a smaller reserve.
-  return capacity < kGigabyteBlockCount
-             ? 0
-             : std::clamp(kGigabyteBlockCount, capacity / 100, capacity / 20);
-}
-
-Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
-                              uint64_t block_count) {
-  const Instant now = node.volume.GetRuntime().Now();
-  Allocator& allocator = session.GetAllocator();
-  const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
-  if (IsRoot(caller) || reserve == 0 || now < node.ample_space_end) {
-    co_return Status();
-  }
-  // More than a node writes between two heartbeats.
-  constexpr uint64_t kAmpleBlockCount = 16'000'000'000 / kBlockSize;
-  const uint64_t available_count = allocator.GetSummary().available_block_count;
-  if (available_count > reserve + kAmpleBlockCount) {
-    node.ample_space_end = now + node.volume.GetTiming().heartbeat_interval;
-  }
-  if (available_count >= reserve + block_count || HasCapability(caller, CAP_SYS_RESOURCE)) {
-    co_return Status();
-  }
-  co_return co_await allocator.WaitForFreeBlocks(reserve + block_count);
 }
 
 int64_t CountBufferedBlocks(Node& node, ProjectId project) {
@@ -167,7 +130,8 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   const uint64_t file_size = file->buffer ? file->buffer->GetSize() : inode->size;
   const int64_t buffered_count = GetBufferedGrowth(*file);
   // A file without a name is charged to no project, but must fit in the last one that it had.
-  if (const auto unnamed = node.files.FindUnnamedFile(file->id); unnamed || inode->link_count > 0) {
+  if (const auto unnamed = node.files.FindUnnamedFile(file->id);
+      unnamed || inode->link_count > 0 || !file->quota_project) {
     CO_ASSIGN_OR_RETURN(file->quota_project,
                         co_await (unnamed ? FindChargedProject(session, unnamed->directory)
                                           : FindChargedProject(session, *inode)));
@@ -180,10 +144,38 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
     co_return nullptr;
   }
   const ProjectId project = *file->quota_project;
-  co_return co_await node.quotas.AdmitWrite(
-      session, project, block_count,
-      inode->link_count == 0 ? static_cast<int64_t>(inode->block_count) + buffered_count : 0,
-      [&] { return CommitProjectWrites(node, session, project); });
+  const auto commit_writes = [&] {
+    return CommitSelectedWrites(
+        node, session, [project](const File& other) { return HasChargedWrites(other, project); });
+  };
+  const auto admit_blocks = [&](int64_t count) {
+    return node.quotas.AdmitWrite(
+        session, project, count,
+        inode->link_count == 0 ? static_cast<int64_t>(inode->block_count) + buffered_count : 0,
+        commit_writes);
+  };
+  const Result<QuotaGate::Admission> admission = co_await admit_blocks(block_count);
+  // `block_count` assumes that the holes of a sparse file are in the range of this write.
+  if (!HasErrorCode(admission, EDQUOT) || file->IsUnstored() ||
+      begin / kBlockSize >= GetBlockCount(file_size)) {
+    co_return admission;
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t hole_count,
+                      co_await CountHoleBlocks(node, session, file->id, begin / kBlockSize,
+                                               GetBlockCount(begin + size)));
+  if (std::cmp_greater_equal(hole_count, block_count)) {
+    co_return admission;
+  }
+  co_return co_await admit_blocks(static_cast<int64_t>(hole_count));
+}
+
+Task<Status> TransferStoredProjects(Node& node, Session& session, InodeId directory,
+                                    ProjectId project) {
+  const auto transfer_file = [&](InodeId id, const Inode& /*inode*/) {
+    return StoreFileProject(session, id, project);
+  };
+  TreeCount count;
+  co_return co_await CountLiveTree(node, session, directory, transfer_file, count);
 }
 
 Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space) {
@@ -216,19 +208,12 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
 
 Task<Status> DirectoryTransfers::CountMissingTree() {
   const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
-  const CallContext& call = co_await GetCallContext();
-  const TreeSource source = {
-      .read_entries = [&](InodeId directory) -> Task<Result<std::vector<DirectoryEntry>>> {
-        CO_RETURN_IF_ERROR(call.CheckNotCancelled());
-        co_return co_await ReadEntries(session_, node_.trie, directory);
-      },
-      .read_inode = [&](InodeId file) { return node_.reader.ReadValue<Inode>(file.GetAddress()); }};
   CountedTree& tree = trees_[id];
   const auto add_file = [&](InodeId file, const Inode& /*inode*/) -> Task<Status> {
     tree.stored_project_files.push_back(file);
     co_return Status();
   };
-  co_return co_await CountTree(source, id, kMaxCountedInodeCount, add_file, tree.count);
+  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count);
 }
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {

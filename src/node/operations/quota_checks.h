@@ -6,13 +6,6 @@
 
 namespace diskbound {
 
-// The free blocks of a volume of `capacity` blocks that only root may use.
-uint64_t GetRootReserveSize(uint64_t capacity);
-// Precedes a creation or write of `block_count` blocks, outside a transaction. Fails as
-// Allocator::Reserve does if `caller` would use that reserve.
-Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
-                              uint64_t block_count);
-
 // Returns an upper bound of the blocks that this node's accepted writes add to `project`.
 int64_t CountBufferedBlocks(Node& node, ProjectId project);
 
@@ -21,6 +14,11 @@ int64_t CountBufferedBlocks(Node& node, ProjectId project);
 Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                   std::shared_ptr<File> file,
                                                   std::optional<uint64_t> offset, size_t size);
+
+// Charges the files below `directory` that satisfy HasStoredProject to `project`. Stops after about
+// 100,000 files.
+Task<Status> TransferStoredProjects(Node& node, Session& session, InodeId directory,
+                                    ProjectId project);
 
 // Reduces `space` to the quota of the project that contains the inode `id`, if it has one.
 Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space);

@@ -8,7 +8,7 @@
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
 #include "node/operations/path_operations.h"
-#include "node/operations/quota_checks.h"
+#include "node/operations/root_reserve.h"
 #include "node/operations/unnamed_file.h"
 
 namespace diskbound {
@@ -138,12 +138,15 @@ Task<Result<std::vector<Attributes>>> PublishFileGroup(
   // The first may use stale cached leaves. Each conflict places and removes all intents.
   constexpr int kMaxAttemptCount = 2;
   std::vector<std::pair<EntryName, LocatedEntry>> entries;
+  uint64_t block_count = 0;
   for (const NewFile& file : files) {
     if (file.data.size() > kMaxSmallFileSize) {
       co_return MakeError(EFBIG);
     }
     entries.emplace_back().first = {directory, file.path};
+    block_count += 1 + GetBlockCount(file.data.size());
   }
+  CO_RETURN_IF_ERROR(co_await CheckRootReserve(node, session, caller, block_count));
   const Semaphore::Permit turn = co_await node.GetFileGroupMutex(directory).Acquire();
   CO_RETURN_IF_ERROR(co_await PrepareEntryChange(session, entries.front().first));
   const Semaphore::Permit permit = co_await node.publication_permits.Acquire();

@@ -12,6 +12,7 @@
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
 #include "node/operations/path_operations.h"
+#include "node/operations/root_reserve.h"
 
 namespace diskbound {
 namespace {
@@ -20,6 +21,7 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
                                            InodeId directory, uint32_t mode, int flags) {
   const Result<Inode> parent = co_await ReadDirectoryInode(node, session, directory);
   CO_RETURN_IF_ERROR(CheckDirectory(caller, parent, W_OK | X_OK));
+  CO_RETURN_IF_ERROR(co_await CheckRootReserve(node, session, caller, 1));
   Inode inode = {.mode = S_IFREG | (mode & ALLPERMS),
                  .writer = session.GetIncarnation(),
                  .creator = session.GetIncarnation()};

@@ -52,6 +52,10 @@ std::vector<std::string> ListHealthProblems(const VolumeStatus& status) {
     problems.push_back(
         fmt::format("the last scrub found {} problems", status.last_scrub->problem_count));
   }
+  if (status.last_scrub && status.last_scrub->unverified_count > 0) {
+    problems.push_back(fmt::format("the last scrub could not verify {} files",
+                                   status.last_scrub->unverified_count));
+  }
   for (const SlotIndex index : status.damaged_slots) {
     problems.push_back(fmt::format("slot {} is damaged", index));
   }

@@ -139,6 +139,18 @@ TEST_F(ScsiFilesystemTest, WriteProtectedSnapshotIsReadable) {
   EXPECT_THAT(reader.Run(filesystem.Unmount()), Succeeds());
 }
 
+TEST_F(ScsiFilesystemTest, ReservationDoesNotHideWriteProtection) {
+  MountNode();
+  Initiator& writer = Open(1);
+  EXPECT_FALSE(writer.Run(IsWriteProtected(writer.process, writer.device)));
+  MockHost& snapshot_host = target.AddHost(1);
+  snapshot_host.paths[0].intercept = [](const Request& request) {
+    return request.IsWrite() ? std::optional(MakeSense(0x7, 0x27, 0)) : std::nullopt;
+  };
+  Initiator& reader = Open(snapshot_host);
+  EXPECT_TRUE(reader.Run(IsWriteProtected(reader.process, reader.device)));
+}
+
 TEST_F(ScsiFilesystemTest, TrimNeedsAnUnmapThatZeroesSectors) {
   target.is_thin = true;
   ScsiNode& node = MountNode();

@@ -243,6 +243,57 @@ TEST_P(QuotaTest, UnnamedFileMustFitAndKeepsItsDataAfterARefusedLink) {
   EXPECT_EQ(ReadUsage("p"), std::pair(6, 1));
 }
 
+TEST_P(QuotaTest, FullProjectAllowsOverwritesOfASparseFile) {
+  MakeProjects({"p"});
+  WriteFile("p/image", MakeData(4));
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/image"), {.size = 100 * kBlockSize})));
+  SetQuota("p", 4, 0);
+  MakeDirectories({"outside"});
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/image"), O_WRONLY)).value();
+  const Bytes data(2 * kBlockSize);
+  ASSERT_OK(Run(first_.Write(root_, handle, 0, data)));
+  ASSERT_OK(Run(first_.Write(root_, handle, 2 * kBlockSize, data)));
+  EXPECT_EQ(RunForErrno(first_.Write(root_, handle, 3 * kBlockSize, data)), EDQUOT);
+  ASSERT_OK(Run(first_.Sync(handle)));
+  first_.Release(handle);
+  EXPECT_EQ(ReadUsage("p"), std::pair(4, 1));
+}
+
+TEST_P(QuotaTest, FileThatIsDeletedBeforeItsFirstWriteMustFit) {
+  MakeProjects({"p"});
+  SetQuota("p", 8, 0);
+  WriteFile("p/file", "");
+  world_.RunFor(kLeasePeriod);
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0600, O_RDWR)).value();
+  RemoveFile("p/file");
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(6))));
+  EXPECT_EQ(RunForErrno(Append(first_, file.handle, MakeData(6))), EDQUOT);
+  first_.Release(file.handle);
+}
+
+TEST_P(QuotaTest, AllocationMustFit) {
+  MakeProjects({"p"});
+  SetQuota("p", 8, 0);
+  WriteFile("p/file", MakeData(4));
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  EXPECT_EQ(RunForErrno(first_.Allocate(root_, handle, {.size = 9 * kBlockSize})), EDQUOT);
+  ASSERT_OK(Run(first_.Allocate(root_, handle, {.size = 8 * kBlockSize})));
+  first_.Release(handle);
+}
+
+TEST_P(QuotaTest, NewProjectInheritsNoLinkedFileOfADeletedOne) {
+  MakeProjects({"old"});
+  WriteFile("old/file", MakeData(3));
+  ASSERT_OK(Run(first_.Link(root_, GetId("old/file"), GetEntry("old/link"))));
+  ASSERT_OK(Run(Projects(first_).DeleteProject(root_, GetId("old"))));
+  WaitForReclamation();
+  MakeProjects({"new"});
+  SetQuota("new", 4, 0);
+  WriteFile("new/file", MakeData(4));
+  ASSERT_OK(TryWriteFile(first_, "old/file", MakeData(10)));
+  EXPECT_EQ(ReadUsage("new"), std::pair(4, 1));
+}
+
 TEST_P(QuotaTest, DamagedCounterFailsNoCallAndShowsInTheCheck) {
   MakeProjects({"p"});
   WriteFile("p/a", MakeData(1));

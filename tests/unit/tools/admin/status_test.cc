@@ -1,5 +1,6 @@
 #include "format/slot_area.h"
 #include "node/space/space_summary.h"
+#include "tools/admin/health.h"
 #include "tools/admin/metrics.h"
 #include "tools/admin/status_format.h"
 #include "unit/tools/fsck/sample_volume.h"
@@ -98,6 +99,13 @@ TEST_F(StatusTest, WarnsWhenAQuarterOfTheIncarnationsRemain) {
 TEST_F(StatusTest, ShowsDamagedSlot) {
   FlipBit(Superblock::GetSlotAddress(SlotIndex(2)).sector);
   EXPECT_THAT(FormatStatus(Observe()), HasSubstr("damaged slots: 2;"));
+}
+
+TEST_F(StatusTest, UnverifiedFilesOfAScrubAreAProblem) {
+  VolumeStatus status;
+  status.last_scrub = ScrubResult{.unverified_count = 3};
+  EXPECT_THAT(ListHealthProblems(status),
+              testing::ElementsAre("the last scrub could not verify 3 files"));
 }
 
 TEST_F(StatusTest, UsesTheBackupOfADamagedSlot) {

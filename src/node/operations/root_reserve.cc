@@ -1,0 +1,137 @@
+#include "node/operations/root_reserve.h"
+
+#include <linux/capability.h>
+
+#include "base/concurrency.h"
+#include "base/coverage.h"
+#include "base/peer_wait.h"
+#include "node/inode/permissions.h"
+#include "node/operations/space_checks.h"
+
+namespace diskbound {
+namespace {
+
+// Returns how many available blocks `caller` needs in order to use `block_count`, or nothing if
+// the check can be omitted.
+std::optional<uint64_t> GetRequiredBlockCount(Node& node, Session& session,
+                                              const Credentials& caller, uint64_t block_count) {
+  // More than a node writes between two heartbeats.
+  constexpr uint64_t kAmpleBlockCount = 16'000'000'000 / kBlockSize;
+  const Instant now = node.volume.GetRuntime().Now();
+  const Allocator& allocator = session.GetAllocator();
+  const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
+  if (IsRoot(caller) || reserve == 0 ||
+      (now < node.ample_space_end && block_count < kAmpleBlockCount)) {
+    return std::nullopt;
+  }
+  if (allocator.GetSummary().available_block_count > reserve + kAmpleBlockCount) {
+    node.ample_space_end = now + node.volume.GetTiming().heartbeat_interval;
+  }
+  return reserve + block_count;
+}
+
+// Returns true once the available space has not grown for several grace periods, each at least a
+// heartbeat interval long, in which no node was being recovered. Returns false once `wait_ended`
+// is set or the call is cancelled.
+Task<bool> DetectStagnation(Session& session, Event& wait_ended) {
+  constexpr int kMaxRoundCount = 5;
+  const CallContext& call = co_await GetCallContext();
+  Membership& membership = session.GetMembership();
+  const auto is_recovering = [](const SlotEntry& slot) {
+    return slot.value.state == SlotState::kRecovering;
+  };
+  uint64_t max_available_count = session.GetAllocator().GetSummary().available_block_count;
+  std::optional<GracePeriod> grace_period;
+  for (int round_count = 0; round_count < kMaxRoundCount;) {
+    if (co_await wait_ended.WaitFor(session.GetVolume().GetTiming().heartbeat_interval) ||
+        call.IsCancelled()) {
+      co_return false;
+    }
+    const uint64_t available_count = session.GetAllocator().GetSummary().available_block_count;
+    if (available_count > max_available_count ||
+        std::ranges::any_of(membership.GetTable(), is_recovering)) {
+      max_available_count = std::max(max_available_count, available_count);
+      round_count = 0;
+      grace_period.reset();
+    }
+    if (!grace_period || membership.HasEnded(*grace_period)) {
+      round_count += grace_period ? 1 : 0;
+      grace_period = co_await membership.StartGracePeriod();
+    }
+  }
+  co_return true;
+}
+
+// Allocator::WaitForFreeBlocks gives ENOSPC only once no free is pending, which never happens
+// while root keeps replacing files within the reserve.
+Task<Status> WaitForAvailableBlocks(Session& session, uint64_t block_count) {
+  CallContext wait_context;
+  Event wait_ended(session.GetVolume().GetRuntime());
+  const auto wait = [&]() -> Task<Status> {
+    const Status status =
+        co_await session.GetAllocator().WaitForFreeBlocks(block_count).WithContext(wait_context);
+    wait_ended.Set();
+    co_return status;
+  };
+  const auto cancel_wait = [&]() -> Task<bool> {
+    const bool is_stagnant = co_await DetectStagnation(session, wait_ended);
+    wait_context.Cancel();
+    co_return is_stagnant;
+  };
+  const std::pair<Status, bool> results = co_await WhenBoth(wait(), cancel_wait());
+  if (results.second && HasErrorKind(results.first, ErrorKind::kUnavailable)) {
+    CountBranch("root_reserve.no_progress");
+    co_return MakeError(ENOSPC);
+  }
+  co_return results.first;
+}
+
+}  // namespace
+
+uint64_t GetRootReserveSize(uint64_t capacity) {
+  constexpr uint64_t kGigabyteBlockCount = 1'000'000'000 / kBlockSize;
+  // The writes that peers have not reported yet would use up a smaller reserve. Other users must
+  // still be able to work on a volume that is 95% full.
+  return capacity < kGigabyteBlockCount
+             ? 0
+             : std::clamp(kGigabyteBlockCount, capacity / 100, capacity / 50);
+}
+
+Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
+                              uint64_t block_count) {
+  const std::optional<uint64_t> required_count =
+      GetRequiredBlockCount(node, session, caller, block_count);
+  if (!required_count ||
+      session.GetAllocator().GetSummary().available_block_count >= *required_count ||
+      HasCapability(caller, CAP_SYS_RESOURCE)) {
+    co_return Status();
+  }
+  // A deferral releases the kernel's lock of the directory, in which root can still create files.
+  co_return co_await WaitForPeer(WaitForAvailableBlocks(session, *required_count));
+}
+
+Task<Status> CheckRootReserveForWrite(Node& node, Session& session, const Credentials& caller,
+                                      uint64_t block_count) {
+  const std::optional<uint64_t> required_count =
+      GetRequiredBlockCount(node, session, caller, block_count);
+  if (!required_count) {
+    co_return Status();
+  }
+  const uint64_t available_count = session.GetAllocator().GetSummary().available_block_count;
+  // Buffered writes have their blocks in the pool.
+  if (available_count >= *required_count + session.GetAllocator().GetPoolSize()) {
+    co_return Status();
+  }
+  uint64_t buffered_count = 0;
+  for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
+    buffered_count += lock.file->buffer ? lock.file->buffer->GetAddedBlockCount() : 0;
+  }
+  if (available_count < *required_count + buffered_count &&
+      !HasCapability(caller, CAP_SYS_RESOURCE)) {
+    CO_RETURN_IF_ERROR(
+        co_await CommitSelectedWrites(node, session, [](const File& /*file*/) { return true; }));
+  }
+  co_return co_await CheckRootReserve(node, session, caller, block_count);
+}
+
+}  // namespace diskbound

@@ -1,0 +1,20 @@
+// The part of a volume that only root may use.
+#pragma once
+
+#include "node/api/types.h"
+#include "node/operations/node.h"
+
+namespace diskbound {
+
+// Returns that part of a volume of `capacity` blocks, in blocks.
+uint64_t GetRootReserveSize(uint64_t capacity);
+
+// Precedes a creation or write of `block_count` blocks, outside a transaction. Fails as
+// Allocator::Reserve does if `caller` would use the reserve.
+Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
+                              uint64_t block_count);
+// Likewise, but also counts this node's buffered writes. Must not hold a file's mutex.
+Task<Status> CheckRootReserveForWrite(Node& node, Session& session, const Credentials& caller,
+                                      uint64_t block_count);
+
+}  // namespace diskbound

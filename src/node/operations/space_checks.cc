@@ -1,0 +1,63 @@
+#include "node/operations/space_checks.h"
+
+#include "base/concurrency.h"
+#include "node/file/checksum_mismatch.h"
+#include "node/lock/size_push.h"
+
+namespace diskbound {
+namespace {
+
+Task<Result<uint64_t>> CountUnmappedBlocks(DataReader& reader, const ExtentList& root,
+                                           uint64_t begin, uint64_t end) {
+  constexpr size_t kMaxExtentCount = 1024;
+  uint64_t count = 0;
+  for (ExtentList extents; begin < end; extents.clear()) {
+    CO_RETURN_IF_ERROR(co_await reader.FindExtents(root, begin, end, extents, kMaxExtentCount));
+    if (extents.empty()) {
+      co_return count + end - begin;
+    }
+    for (const Extent& extent : extents) {
+      count += std::max(begin, extent.file_block) - begin;
+      begin = extent.file_block + extent.block_count;
+    }
+  }
+  co_return count;
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> CountHoleBlocks(Node& node, Session& session, InodeId id, uint64_t begin,
+                                       uint64_t end) {
+  uint64_t count = 0;
+  CO_RETURN_IF_ERROR(
+      co_await ReadInodeAndBlocks(session, id, [&](const Inode& inode) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(count,
+                            co_await CountUnmappedBlocks(node.data, inode.extents, begin, end));
+        co_return Status();
+      }));
+  co_return count;
+}
+
+Task<Status> CommitSelectedWrites(Node& node, Session& session,
+                                  std::function<bool(const File&)> is_selected) {
+  const auto needs_commit = [&](const File& file) {
+    return file.buffer && file.buffer->HasWrites() && is_selected(file);
+  };
+  std::vector<std::shared_ptr<File>> files;
+  for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
+    if (needs_commit(*lock.file)) {
+      files.push_back(lock.file);
+    }
+  }
+  co_return co_await ForEachConcurrently(
+      files, files.size(), [&](const std::shared_ptr<File>& file) -> Task<Status> {
+        const Semaphore::Permit permit = co_await file->mutex.Acquire();
+        if (needs_commit(*file)) {
+          std::ignore = co_await node.locks.Commit(*file, LockAction::kKeep);
+          ScheduleSizePush(session, file);
+        }
+        co_return Status();
+      });
+}
+
+}  // namespace diskbound

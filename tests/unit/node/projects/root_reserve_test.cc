@@ -1,0 +1,120 @@
+#include "support/scenario_support.h"
+
+namespace diskbound {
+namespace {
+
+// A volume of 2 GiB, whose reserve has about 43 MB.
+class RootReserveTest : public testing::Test {
+ protected:
+  static constexpr Duration kLeasePeriod = std::chrono::seconds(20);
+
+  ~RootReserveTest() override { process_.Crash(); }
+
+  template <typename T>
+  T Run(Task<T> task) {
+    return world_.Run(process_, std::move(task));
+  }
+
+  void SetUp() override {
+    ASSERT_OK(Run(FormatVolume(process_, device_, {.slot_count = 4, .force = true})));
+    ASSERT_OK(Run(node_.Mount()));
+    directory_ = node_.GetSuperblock().GetRootInode();
+    ASSERT_OK(Run(node_.SetAttributes(root_, directory_, {.mode = 0777})));
+  }
+
+  SpaceStatistics GetSpace() { return Run(node_.GetSpaceStatistics()).value(); }
+
+  // Makes the last slot report so much usage that `block_count` blocks are available to root.
+  void SetAvailableBlockCount(uint64_t block_count) {
+    const RecordAddress address = Superblock::GetSlotAddress(SlotIndex(3));
+    const uint64_t key = node_.GetSuperblock().volume_key;
+    const Sector image = lun_.GetStore().ReadSector(address.sector);
+    Slot slot = DecodeBody<Slot>(DecodeRecord(image, key, address.sector).value().body).value();
+    slot.closed_journal_usage.block_count +=
+        static_cast<int64_t>(GetSpace().available_block_count - block_count);
+    lun_.GetStore().Write(address.sector, EncodePlainRecord(address, EncodeBody(slot), key, 1));
+    world_.RunFor(kLeasePeriod / 4);
+  }
+
+  std::vector<Result<Attributes>> PublishAsUser(const std::vector<NewFile>& files) {
+    return Run(node_.Publish(user_, directory_, files, nullptr));
+  }
+
+  // Adds one file as root, and replaces another, ten times per second.
+  Task<> ReplaceFilesForever() {
+    for (int index = 0;; ++index) {
+      const std::vector<NewFile> files = {{.path = std::to_string(index)},
+                                          {.path = "latest", .replaces = true}};
+      for (const Result<Attributes>& outcome :
+           co_await node_.Publish(root_, directory_, files, nullptr)) {
+        CHECK(outcome);
+      }
+      co_await process_.Sleep(std::chrono::milliseconds(100));
+    }
+  }
+
+  World world_{1};
+  SimulatedLun lun_{world_, SectorStore(1 << 22), {}};
+  SimulatedProcess& process_ = world_.StartProcess(world_.AddMachine());
+  SimulatedDevice device_{lun_, process_, "node"};
+  Filesystem node_{process_, device_, process_, "node"};
+  InodeId directory_;
+  const Credentials root_;
+  const Credentials user_ = {.uid = 7, .gid = 7};
+  const Bytes data_ = Bytes(kMaxTransferSize);
+};
+
+TEST_F(RootReserveTest, UserPublishesOnAVolumeThatIs95PercentFull) {
+  SetAvailableBlockCount(GetSpace().capacity * 4 / 100);
+  EXPECT_THAT(PublishAsUser({{.path = "tile", .data = data_}}).at(0), Succeeds());
+}
+
+TEST_F(RootReserveTest, BufferedWritesLeaveTheReserve) {
+  const uint64_t reserve = GetSpace().root_block_count;
+  SetAvailableBlockCount(reserve + 1000);
+  const OpenedFile file = Run(node_.Create(user_, {directory_, "stream"}, 0644, O_WRONLY)).value();
+  Status status;
+  while (status) {
+    status = Run(node_.Write(user_, file.handle, std::nullopt, data_));
+  }
+  EXPECT_THAT(status, FailsWithCode(ENOSPC));
+  ASSERT_OK(Run(node_.Sync(file.handle)));
+  node_.Release(file.handle);
+  EXPECT_NEAR(GetSpace().available_block_count, reserve, GetBlockCount(data_.size()));
+}
+
+TEST_F(RootReserveTest, EveryKindOfAllocationIsChecked) {
+  const OpenedFile file = Run(node_.Create(user_, {directory_, "file"}, 0644, O_WRONLY)).value();
+  const uint64_t reserve = GetSpace().root_block_count;
+  SetAvailableBlockCount(reserve + 100);
+  EXPECT_THAT(Run(node_.Allocate(user_, file.handle, {.size = data_.size()})),
+              FailsWithCode(ENOSPC));
+  EXPECT_THAT(PublishAsUser({{.path = "large", .data = data_}}).at(0), FailsWithCode(ENOSPC));
+
+  SetAvailableBlockCount(reserve / 2);
+  EXPECT_THAT(Run(node_.CreateUnnamed(user_, directory_, 0644, O_WRONLY)), FailsWithCode(ENOSPC));
+  const std::vector<NewFile> group = {{.path = "a", .attributes = AttributeChanges()},
+                                      {.path = "b", .attributes = AttributeChanges()}};
+  EXPECT_THAT(PublishAsUser(group).at(0), FailsWithCode(ENOSPC));
+  ASSERT_OK(Run(node_.Allocate(root_, file.handle, {.size = data_.size()})));
+  node_.Release(file.handle);
+}
+
+TEST_F(RootReserveTest, UserGetsNoTimeoutWhileRootReplacesFiles) {
+  SetAvailableBlockCount(GetSpace().root_block_count / 2);
+  process_.Spawn(ReplaceFilesForever());
+  world_.RunFor(kLeasePeriod / 4);
+  const Instant start_time = process_.Now();
+  EXPECT_THAT(Run(node_.MakeNode(user_, {directory_, "new"}, S_IFREG)), FailsWithCode(ENOSPC));
+  EXPECT_LT(process_.Now() - start_time, kLeasePeriod / 2);
+}
+
+TEST_F(RootReserveTest, UserWaitsForItsOwnDeletion) {
+  ASSERT_OK(PublishAsUser({{.path = "old", .data = data_}}).at(0));
+  SetAvailableBlockCount(GetSpace().root_block_count - 100);
+  ASSERT_OK(Run(node_.Unlink(user_, {directory_, "old"})));
+  EXPECT_THAT(Run(node_.MakeNode(user_, {directory_, "new"}, S_IFREG)), Succeeds());
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -225,6 +225,9 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
+- [Bug 2201: users could use up root's reserve](bug-2201-users-consume-the-reserve.md)
+- [Bug 2204: fallocate and deleted files ignored the quota](bug-2204-growth-without-quota.md)
+- [Bug 2205: a deleted project's files got the quota of a new one](bug-2205-reused-project-id.md)
 
 ## Other bugs
 
@@ -489,3 +492,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [2041: an open failed while its key list and its node's slot both had errors](bug-2041-open-fails-beside-slot-error.md)
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
+- [Bug 2200: users could not write on a small volume that was 95% full](bug-2200-reserve-at-95-percent.md)
+- [Bug 2202: a user's call timed out at root's reserve](bug-2202-timeout-at-the-reserve.md)
+- [Bug 2203: overwriting a sparse file gave EDQUOT](bug-2203-overwrite-of-sparse-file.md)

@@ -1,14 +1,19 @@
 # Bug 2061: three faults of mounting a write-protected snapshot
 
-**Found by** an independent model tester, on real mounts. **Open.** The causes are inferred from the code.
+**Found by** an independent model tester, on real mounts.
 
-| condition | symptom | likely cause |
-| --- | --- | --- |
-| The LUN changes after the mount. | A mapping showed old data at 1.2 s. From 8 s on, calls gave `ETIMEDOUT` instead of `EIO`, and a page fault still waited after 12 minutes. Reproduced twice. | `SnapshotDevice` fails every command, so the node repeats its rejoin for ever, and logs damage that does not exist. |
-| The LUN has another host's registration. | The mount fails. It succeeds without reservations, and on a copy without registrations. | `IsWriteProtected` accepts only `kNoSpace`, but gets a reservation conflict. |
-| All slots are in use. | The mount fails. One run. | The join in memory needs a free slot. |
+| condition | symptom | cause | fix |
+| --- | --- | --- | --- |
+| The LUN changes after the mount. | From 8 s on, calls gave `ETIMEDOUT` instead of `EIO`, and a page fault still waited after 12 minutes. The log reported damage that did not exist. | `SnapshotDevice` fails every command, so the node never rejoins, and page faults wait for a rejoin without limit. | The front end abandons the running requests and answers later ones with `EIO`. Writes get a reservation conflict, so that the next heartbeat drops the pages. The log ends. |
+| The LUN has another host's registration. | The mount failed. | The probing compare-and-write got a reservation conflict, which a writable LUN gives too. | `IsWriteProtected` then registers a temporary key and repeats it. |
+| All slots are in use. | The mount failed. | The join in memory needs a free slot. | `EnsureFreeSlot` recovers one slot in memory. |
 
-The same tester found no loss in 10,400 files written beside `trim` and faults, or in 84 repairs after random damage. UNMAP on SCSI and damaged
-overflow blocks of key lists were not tried. Two leads remain: a refused UNMAP is logged as a damaged sector, and `status --check` ignores the files that a scrub could not verify.
+Unmounting after a change was rejected: programs would see an empty directory instead of an error. Retrying a failed mount as a snapshot would avoid the
+temporary key, but a mount that finds no slot fails before it registers.
 
-**Test.** None yet. [Unmerged work](unmerged-work.md) names the commit with the scripts.
+Two leads of the same tester were confirmed. A refused UNMAP was logged as a damaged sector, and now only fails `trim`. `status --check` ignored the
+files that the last scrub could not verify, and now lists them.
+
+That tester found no loss in 10,400 files written beside `trim` and faults, or in 84 repairs after random damage.
+
+**Tests.** `regression.2061.*`, `ScsiFilesystemTest.ReservationDoesNotHideWriteProtection` and `StatusTest.UnverifiedFilesOfAScrubAreAProblem`.

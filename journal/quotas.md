@@ -38,7 +38,8 @@ sequence of a move and a deletion, so a cut follows, and such a rename takes as 
 
 ## Root's reserve
 
-The nodes know the free space as of the last heartbeats and commits, so 1% of a small volume would be overrun by buffered writes. Hence the floor.
+The nodes know the free space as of the last heartbeats and commits, so 1% of a small volume would be overrun by buffered writes. Hence the floor,
+whose cap fell from 5% to 2% with [bug 2200](bug-2200-reserve-at-95-percent.md).
 
 ## Removed trees
 

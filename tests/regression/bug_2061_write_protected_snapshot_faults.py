@@ -78,6 +78,11 @@ def check_reader_of_reserved_lun_joins(cluster):
 @register_case()
 def check_refused_unmap_is_no_damage(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
+    write_file(f"{root}/file", bytes(48 << 20))
+    os.unlink(f"{root}/file")
+    wait_until(lambda: cluster.get_json("status")["used_bytes"] < 1 << 20, "the file is freed")
+    cluster.stop_node("node")
+    cluster.mount_node("node")
     cluster.inject_fault("--kind", "unmap", "--fail")
     result = cluster.run_command(cluster.binary, "trim", root)
     expect_equal(result.stderr.split(": ")[-1][:24], "its LUN refused an UNMAP", "the error")

@@ -130,8 +130,7 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   const uint64_t file_size = file->buffer ? file->buffer->GetSize() : inode->size;
   const int64_t buffered_count = GetBufferedGrowth(*file);
   // A file without a name is charged to no project, but must fit in the last one that it had.
-  if (const auto unnamed = node.files.FindUnnamedFile(file->id);
-      unnamed || inode->link_count > 0 || !file->quota_project) {
+  if (const auto unnamed = node.files.FindUnnamedFile(file->id); unnamed || inode->link_count > 0) {
     CO_ASSIGN_OR_RETURN(file->quota_project,
                         co_await (unnamed ? FindChargedProject(session, unnamed->directory)
                                           : FindChargedProject(session, *inode)));
@@ -167,6 +166,13 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
     co_return admission;
   }
   co_return co_await admit_blocks(static_cast<int64_t>(hole_count));
+}
+
+Task<> RetainQuotaProject(Node& node, Session& session, InodeId id, InodeId directory) {
+  const std::shared_ptr<File> file = node.files.FindFile(id);
+  if (file && !file->quota_project && HasQuota(session)) {
+    file->quota_project = (co_await FindChargedProject(session, directory)).value_or(std::nullopt);
+  }
 }
 
 Task<Status> TransferStoredProjects(Node& node, Session& session, InodeId directory,

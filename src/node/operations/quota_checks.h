@@ -15,6 +15,10 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                   std::shared_ptr<File> file,
                                                   std::optional<uint64_t> offset, size_t size);
 
+// Follows the unlink of the inode `id` from `directory`. An orphan does not know its project, whose
+// quota must still limit the writes through this node's handles.
+Task<> RetainQuotaProject(Node& node, Session& session, InodeId id, InodeId directory);
+
 // Charges the files below `directory` that satisfy HasStoredProject to `project`. Stops after about
 // 100,000 files.
 Task<Status> TransferStoredProjects(Node& node, Session& session, InodeId directory,

@@ -1,0 +1,13 @@
+# Bug 2205: a deleted project's files got the quota of a new one
+
+**Found by** an independent model tester, from the code and then on real mounts.
+
+**Symptom.** After `project delete` and the creation of an unrelated project with a limit of 1 MB, a write to a hard-linked file outside both gave `EDQUOT`.
+
+**Cause.** A file with several links stores its project's id, and ids are reused. The enclosing project's recount replaces it, but the volume's own project is not
+counted by default.
+
+**Fix.** In that case `project delete` walks the tree and replaces the id. Like a rename it stops after 100,000 files, which the known issues say. Counting the whole
+volume instead would make every later commit pay for it.
+
+**Test.** `QuotaTest.NewProjectInheritsNoLinkedFileOfADeletedOne`.

@@ -11,12 +11,20 @@ target_include_directories(diskbound_tests PRIVATE .)
 target_link_libraries(diskbound_tests PRIVATE diskbound_libraries GTest::gmock GTest::gtest_main)
 target_compile_definitions(diskbound_tests PRIVATE DISKBOUND_BINARY="$<TARGET_FILE:diskbound>")
 target_compile_definitions(diskbound_tests PRIVATE CEILING_BINARY="$<TARGET_FILE:ceiling_filesystem>")
-set_property(SOURCE format/frozen_volume_test.cc format/upgrade_test.cc posix/programs_test.cc
+set_property(SOURCE format/frozen_projects_test.cc format/frozen_volume_test.cc
+             format/upgrade_test.cc posix/programs_test.cc
              PROPERTY COMPILE_DEFINITIONS TEST_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
 add_dependencies(diskbound_tests diskbound ceiling_filesystem)
 set_target_properties(diskbound_tests PROPERTIES CROSSCOMPILING_EMULATOR ${test_launcher})
+# Under ThreadSanitizer, the longest test takes 620 s on an idle machine.
 gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                     PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 900)
+                     TEST_FILTER -MainJobTest.*
+                     PROPERTIES PROCESSORS ${one_core_slot_count} TIMEOUT 1800)
+# Like the histories, these load four nodes with a short lease, and keep their LUN on a tmpfs.
+gtest_discover_tests(diskbound_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                     TEST_FILTER MainJobTest.*
+                     PROPERTIES PROCESSORS ${busy_test_slot_count} TIMEOUT 900
+                                ENVIRONMENT TEST_TMPDIR=/dev/shm)
 
 foreach(program device_shell memory_backstore node_load)
   add_executable(${program} EXCLUDE_FROM_ALL lio/${program}.cc)

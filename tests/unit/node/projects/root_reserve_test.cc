@@ -1,4 +1,5 @@
 #include "support/scenario_support.h"
+#include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound {
 namespace {
@@ -80,7 +81,7 @@ TEST_F(RootReserveTest, BufferedWritesLeaveTheReserve) {
   EXPECT_THAT(status, FailsWithCode(ENOSPC));
   ASSERT_OK(Run(node_.Sync(file.handle)));
   node_.Release(file.handle);
-  EXPECT_NEAR(GetSpace().available_block_count, reserve, GetBlockCount(data_.size()));
+  EXPECT_NEAR(GetSpace().available_block_count, reserve, 1.0 * kMaxTransferSize / kBlockSize);
 }
 
 TEST_F(RootReserveTest, EveryKindOfAllocationIsChecked) {

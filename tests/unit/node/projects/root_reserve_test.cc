@@ -1,5 +1,4 @@
 #include "support/scenario_support.h"
-#include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound {
 namespace {
@@ -78,7 +77,7 @@ TEST_F(RootReserveTest, BufferedWritesLeaveTheReserve) {
   while (status) {
     status = Run(node_.Write(user_, file.handle, std::nullopt, data_));
   }
-  EXPECT_THAT(status, FailsWithCode(ENOSPC));
+  EXPECT_TRUE(HasErrorCode(status, ENOSPC));
   ASSERT_OK(Run(node_.Sync(file.handle)));
   node_.Release(file.handle);
   EXPECT_NEAR(GetSpace().available_block_count, reserve, 1.0 * kMaxTransferSize / kBlockSize);
@@ -88,15 +87,15 @@ TEST_F(RootReserveTest, EveryKindOfAllocationIsChecked) {
   const OpenedFile file = Run(node_.Create(user_, {directory_, "file"}, 0644, O_WRONLY)).value();
   const uint64_t reserve = GetSpace().root_block_count;
   SetAvailableBlockCount(reserve + 100);
-  EXPECT_THAT(Run(node_.Allocate(user_, file.handle, {.size = data_.size()})),
-              FailsWithCode(ENOSPC));
-  EXPECT_THAT(PublishAsUser({{.path = "large", .data = data_}}).at(0), FailsWithCode(ENOSPC));
+  EXPECT_TRUE(
+      HasErrorCode(Run(node_.Allocate(user_, file.handle, {.size = data_.size()})), ENOSPC));
+  EXPECT_TRUE(HasErrorCode(PublishAsUser({{.path = "large", .data = data_}}).at(0), ENOSPC));
 
   SetAvailableBlockCount(reserve / 2);
-  EXPECT_THAT(Run(node_.CreateUnnamed(user_, directory_, 0644, O_WRONLY)), FailsWithCode(ENOSPC));
+  EXPECT_TRUE(HasErrorCode(Run(node_.CreateUnnamed(user_, directory_, 0644, O_WRONLY)), ENOSPC));
   const std::vector<NewFile> group = {{.path = "a", .attributes = AttributeChanges()},
                                       {.path = "b", .attributes = AttributeChanges()}};
-  EXPECT_THAT(PublishAsUser(group).at(0), FailsWithCode(ENOSPC));
+  EXPECT_TRUE(HasErrorCode(PublishAsUser(group).at(0), ENOSPC));
   ASSERT_OK(Run(node_.Allocate(root_, file.handle, {.size = data_.size()})));
   node_.Release(file.handle);
 }
@@ -106,7 +105,7 @@ TEST_F(RootReserveTest, UserGetsNoTimeoutWhileRootReplacesFiles) {
   process_.Spawn(ReplaceFilesForever());
   world_.RunFor(kLeasePeriod / 4);
   const Instant start_time = process_.Now();
-  EXPECT_THAT(Run(node_.MakeNode(user_, {directory_, "new"}, S_IFREG)), FailsWithCode(ENOSPC));
+  EXPECT_TRUE(HasErrorCode(Run(node_.MakeNode(user_, {directory_, "new"}, S_IFREG)), ENOSPC));
   EXPECT_LT(process_.Now() - start_time, kLeasePeriod / 2);
 }
 

@@ -4,7 +4,14 @@ import mmap
 import os
 import signal
 
-from harness import expect_equal, get_outcome, read_file, register_case, wait_until, write_file
+from harness import (
+    expect_equal,
+    get_outcome,
+    read_file,
+    register_case,
+    wait_until,
+    write_file,
+)
 
 # The files that a client has mapped.
 mappings = []

@@ -172,7 +172,7 @@ Status ServeAndLeave(EventLoop& loop, Filesystem& filesystem, const MountOptions
     }
   });
   loop.Spawn(flusher.Run(filesystem));
-  const Status serve_status = AttachAndServe(loop, session, options, call_counters, report_mounted);
+  Status serve_status = AttachAndServe(loop, session, options, call_counters, report_mounted);
   if (snapshot != nullptr && snapshot->HasChanged()) {
     return serve_status;
   }

@@ -505,3 +505,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2202: a user's call timed out at root's reserve](bug-2202-timeout-at-the-reserve.md)
 - [Bug 2203: overwriting a sparse file gave EDQUOT](bug-2203-overwrite-of-sparse-file.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
+- [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)

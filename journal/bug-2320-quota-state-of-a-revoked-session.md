@@ -6,3 +6,5 @@
 when its successor commits. But a call that waits in a revoked session can continue later. It then used the freed state, or freed its successor's.
 
 **Fix.** Each session has its own state, which is erased when `SessionManager` destroys that session.
+
+**Test.** `QuotaTest.CallOfARevokedSessionKeepsTheStateOfItsSuccessor`.

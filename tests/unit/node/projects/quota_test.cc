@@ -153,6 +153,38 @@ TEST_P(QuotaTest, TakeoverAndRejoinLoseNoChange) {
   ExpectExactCounters();
 }
 
+TEST_P(QuotaTest, CallOfARevokedSessionKeepsTheStateOfItsSuccessor) {
+  MakeProjects({"p"});
+  SetQuota("p", 100'000, 0);
+  WriteFile("p/old", "");
+  const InodeId id = GetId("p/old");
+  const FileHandle handle = Run(first_.Open(root_, id, O_WRONLY)).value();
+  // The write waits in its admission, while the node loses its incarnation and rejoins.
+  bool revokes = true;
+  TakeBranchCounts();
+  bool is_read_stalled = true;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = is_read_stalled && command.sector == id.GetAddress().sector;
+    plan.is_refused = command.kind != Command::Kind::kRead && std::exchange(revokes, false);
+    plan.refusal_status = IoStatus::kReservationConflict;
+  });
+  std::optional<Status> write_status;
+  const auto append = [&]() -> Task<> { write_status = co_await Append(first_, handle, "x"); };
+  process_.Spawn(append());
+  world_.RunFor(3s);
+  WriteFile("p/new", "x");
+  EXPECT_EQ(TakeBranchCounts()["session.rejoin"], 1);
+  EXPECT_FALSE(write_status);
+  is_read_stalled = false;
+  lun_.ReleaseHeldCommands();
+  world_.RunFor(1s);
+  EXPECT_TRUE(write_status);
+  // A state that had been replaced would have to read the usage again.
+  EXPECT_EQ(TakeBranchCounts()["quota.usage_read"], 0);
+  Heal();
+  first_.Release(handle);
+}
+
 TEST_P(QuotaTest, NodeServesMoreProjectsThanItsJournalLists) {
   std::vector<std::string> projects;
   for (int index = 0; index < 9; ++index) {

@@ -504,5 +504,8 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2200: users could not write on a small volume that was 95% full](bug-2200-reserve-at-95-percent.md)
 - [Bug 2202: a user's call timed out at root's reserve](bug-2202-timeout-at-the-reserve.md)
 - [Bug 2203: overwriting a sparse file gave EDQUOT](bug-2203-overwrite-of-sparse-file.md)
+- [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
+- [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
+- [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)

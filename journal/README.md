@@ -228,6 +228,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2201: users could use up root's reserve](bug-2201-users-consume-the-reserve.md)
 - [Bug 2204: fallocate and deleted files ignored the quota](bug-2204-growth-without-quota.md)
 - [Bug 2205: a deleted project's files got the quota of a new one](bug-2205-reused-project-id.md)
+- [Bug 2206: a transient medium error made a recount wrong](bug-2206-recount-beside-damage.md)
 
 ## Other bugs
 
@@ -504,6 +505,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2200: users could not write on a small volume that was 95% full](bug-2200-reserve-at-95-percent.md)
 - [Bug 2202: a user's call timed out at root's reserve](bug-2202-timeout-at-the-reserve.md)
 - [Bug 2203: overwriting a sparse file gave EDQUOT](bug-2203-overwrite-of-sparse-file.md)
+- [Bug 2207: files that left a new project at once stayed in the enclosing one's usage](bug-2207-emptied-new-project.md)
 - [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
 - [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
 - [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)

@@ -1,5 +1,7 @@
 #include "node/catalog/project_resolver.h"
 
+#include "base/coverage.h"
+
 namespace diskbound {
 
 ProjectResolver::Ancestor ProjectResolver::MakeAncestor(InodeId id, const Inode& inode) const {
@@ -72,6 +74,9 @@ Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
     const Ancestor* ancestor = allows_cached ? ancestors_.Find(id) : nullptr;
     if (ancestor == nullptr) {
       const Result<Inode> inode = co_await reader_.ReadValue<Inode>(id.GetAddress());
+      if (IsDamage(inode) && subject == Subject::kUsage && !allows_cached) {
+        CountBranch("quota.change_dropped");
+      }
       if (IsDamage(inode) || HasErrorCode(inode, ESTALE)) {
         co_return std::nullopt;
       }

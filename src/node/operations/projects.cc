@@ -47,14 +47,18 @@ Task<Status> SetRootProject(Session& session, Transaction& transaction, InodeId 
   co_return Status();
 }
 
+// `earlier_bucket` is the root bucket of `directory` from before the change, or null.
 Task<Status> RequestEnclosingRecount(Node& node, Session& session, InodeId directory,
-                                     uint32_t epoch) {
+                                     uint32_t epoch, RecordVersionPointer earlier_bucket) {
   // The cut makes every node forget what it knows of `directory`.
   CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(epoch));
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(directory));
   CO_ASSIGN_OR_RETURN(const RecordVersionPointer bucket,
                       co_await node.reader.Read(directory.GetAddress(kRootBucketIndex)));
-  if (inode.parent == directory || bucket->body == EncodeBody(LeafBucket())) {
+  // A file that has left since the change has been subtracted from another project than its own.
+  const bool has_stayed_empty = earlier_bucket && bucket->HasSameValue(*earlier_bucket) &&
+                                bucket->body == EncodeBody(LeafBucket());
+  if (inode.parent == directory || has_stayed_empty) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
@@ -70,8 +74,10 @@ Task<Status> RequestEnclosingRecount(Node& node, Session& session, InodeId direc
 }
 
 // The files of `directory` have left or joined that project in `epoch`.
-Task<> RecountEnclosingProject(Node& node, Session& session, InodeId directory, uint32_t epoch) {
-  if (const Status status = co_await RequestEnclosingRecount(node, session, directory, epoch);
+Task<> RecountEnclosingProject(Node& node, Session& session, InodeId directory, uint32_t epoch,
+                               RecordVersionPointer earlier_bucket) {
+  if (const Status status = co_await RequestEnclosingRecount(node, session, directory, epoch,
+                                                             std::move(earlier_bucket));
       !status) {
     CountBranch("quota.change_dropped");
     spdlog::warn("the project around directory {} may need `project recount`: {}", directory.block,
@@ -89,6 +95,7 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
   if (path && path->size() <= kMaxNameSize) {
     entry.path_hint = *path;
   }
+  const auto bucket = co_await node.reader.Read(directory.GetAddress(kRootBucketIndex));
   CO_RETURN_IF_ERROR(co_await ChangeCatalog(
       session, node.catalog,
       [&](Transaction& transaction, const Catalog& catalog, CatalogEditor& editor) -> Task<Status> {
@@ -103,7 +110,8 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
         co_return co_await editor.PutProject(entry);
       }));
   co_await node.recounter.StartRecount(session, directory);
-  co_await RecountEnclosingProject(node, session, directory, entry.requested_count_epoch - 1);
+  co_await RecountEnclosingProject(node, session, directory, entry.requested_count_epoch - 1,
+                                   bucket.value_or(nullptr));
   co_return Status();
 }
 
@@ -139,10 +147,11 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
     epoch = transaction.GetEpoch();
     co_return co_await editor.EraseProject(entry->id);
   };
+  const auto bucket = co_await node.reader.Read(root.GetAddress(kRootBucketIndex));
   while (!is_removed) {
     CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, node.catalog, remove));
   }
-  co_await RecountEnclosingProject(node, session, root, epoch);
+  co_await RecountEnclosingProject(node, session, root, epoch, bucket.value_or(nullptr));
   co_return Status();
 }
 

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/coverage.h"
+
 namespace diskbound {
 namespace {
 
@@ -88,7 +90,12 @@ Quotas::SessionState& Quotas::GetState(Session& session) {
 
 Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
   const CatalogPointer catalog = session.GetCoverage().GetCatalog();
-  if (!catalog || std::ranges::none_of(catalog->GetProjects(), &ProjectEntry::HasUsage)) {
+  // The catalog is damaged.
+  if (!catalog) {
+    CountBranch("quota.change_dropped");
+    co_return Status();
+  }
+  if (std::ranges::none_of(catalog->GetProjects(), &ProjectEntry::HasUsage)) {
     co_return Status();
   }
   UsageChanges changes = std::move(transaction.GetAllocationLog().moved_usage);

@@ -8,6 +8,25 @@
 #include "node/versions/epoch_reader.h"
 
 namespace diskbound {
+namespace {
+
+// For a count of `snapshot` that has skipped `damage`. A medium error can be transient, so this
+// fails, and AdoptRecounts repeats the count, until the snapshot is three lease periods old.
+Status AcceptIncompleteCount(const Volume& volume, const SnapshotEntry& snapshot,
+                             const Error& damage) {
+  constexpr int kRetryLeasePeriodCount = 3;
+  const Duration age(volume.GetRuntime().GetWallTime() - snapshot.creation_time);
+  if (std::chrono::abs(age) < volume.GetSuperblock().lease_period * kRetryLeasePeriodCount) {
+    CountBranch("quota.recount_postponed");
+    return tl::unexpected(damage);
+  }
+  CountBranch("quota.change_dropped");
+  spdlog::warn("the usage of project {} omits damaged records, and will need `project recount`: {}",
+               snapshot.project, damage.ToString());
+  return {};
+}
+
+}  // namespace
 
 Task<Status> Recounter::RequestRecount(Session& session, InodeId root, bool only_if_counted) {
   bool is_requested = false;
@@ -114,6 +133,7 @@ Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) 
 
 Task<Status> Recounter::CountSnapshot(Session& session, InodeId root, SnapshotEntry snapshot,
                                       Run& run) {
+  Status damage;
   const TreeSource source = {
       .read_entries = [&](InodeId id) -> Task<Result<std::vector<DirectoryEntry>>> {
         if (session.IsRevoked()) {
@@ -123,16 +143,19 @@ Task<Status> Recounter::CountSnapshot(Session& session, InodeId root, SnapshotEn
         if (HasErrorCode(entries, ESTALE)) {
           co_return MakeError(EAGAIN, "the snapshot has been deleted");
         }
+        damage = IsDamage(entries) ? tl::unexpected(entries.error()) : damage;
         CO_RETURN_IF_ERROR(entries.map([](const auto&) {}));
         for (DirectoryEntry& entry : *entries) {
           entry.inode = ToggleSnapshot(entry.inode, snapshot);
         }
         co_return entries;
       },
-      .read_inode =
-          [&](InodeId id) {
-            return ReadValueAtEpoch<Inode>(session.GetReader(), id.GetAddress(), snapshot.epoch);
-          }};
+      .read_inode = [&](InodeId id) -> Task<Result<Inode>> {
+        Result<Inode> inode =
+            co_await ReadValueAtEpoch<Inode>(session.GetReader(), id.GetAddress(), snapshot.epoch);
+        damage = IsDamage(inode) ? tl::unexpected(inode.error()) : damage;
+        co_return inode;
+      }};
   // The transfer of a file from another project is a change after the cut.
   const auto charge_file = [&](InodeId id, const Inode& inode) -> Task<Status> {
     if (inode.project != snapshot.project) {
@@ -146,7 +169,10 @@ Task<Status> Recounter::CountSnapshot(Session& session, InodeId root, SnapshotEn
   CO_ASSIGN_OR_RETURN(const CatalogPointer counters, co_await catalog_.Read());
   CO_ASSIGN_OR_RETURN(const Usage changes,
                       co_await SumUsageChanges(session.GetReader(), *counters, snapshot.project,
-                                               snapshot.epoch + 1));
+                                               snapshot.epoch + 1, &damage));
+  if (!damage) {
+    CO_RETURN_IF_ERROR(AcceptIncompleteCount(volume_, snapshot, damage.error()));
+  }
   CountBranch("quota.project_counted");
   co_return co_await ChangeCatalog(
       session, catalog_,

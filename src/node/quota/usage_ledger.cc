@@ -111,7 +111,9 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
   if (!is_own && counter.owner != kNoIncarnation) {
     // The journal of the slot's previous owner is closed.
     const auto journal = co_await session_.GetReader().ReadJournal(counter.owner);
-    if (!IsDamage(journal)) {
+    if (IsDamage(journal)) {
+      CountBranch("quota.change_dropped");
+    } else {
       CO_RETURN_IF_ERROR(journal);
       counter.total += GetUsageDelta(journal->value, project);
     }

@@ -31,7 +31,7 @@ Task<Result<UsageCounter>> ReadCounter(RecordReader& reader, RecordAddress addre
 }  // namespace
 
 Task<Result<Usage>> SumUsageChanges(RecordReader& reader, const Catalog& catalog, ProjectId project,
-                                    std::optional<uint32_t> end_epoch) {
+                                    std::optional<uint32_t> end_epoch, Status* skipped_damage) {
   constexpr size_t kMaxReadCount = 256;
   Usage sum;
   const auto add_slot = [&](const UsageBlockEntry& entry) -> Task<Status> {
@@ -40,6 +40,9 @@ Task<Result<Usage>> SumUsageChanges(RecordReader& reader, const Catalog& catalog
     }
     const Result<UsageCounter> counter =
         co_await ReadCounter(reader, GetUsageAddress(entry.block, project), project);
+    if (IsDamage(counter) && skipped_damage != nullptr) {
+      *skipped_damage = tl::unexpected(counter.error());
+    }
     if (IsDamage(counter) || HasErrorCode(counter, ESTALE)) {
       co_return Status();
     }

@@ -8,10 +8,11 @@ namespace diskbound {
 
 // Returns the sum of the changes of `project` in the epochs before `end_epoch`, whose cut must have
 // ended, or without one in all epochs. It includes each change that committed before the call, if
-// `catalog` was read after that. Skips damaged counters. Fails with EAGAIN if a later recount has
-// replaced a mark of `end_epoch`.
+// `catalog` was read after that. Skips damaged counters, and stores such an error in
+// `skipped_damage`. Fails with EAGAIN if a later recount has replaced a mark of `end_epoch`.
 Task<Result<Usage>> SumUsageChanges(RecordReader& reader, const Catalog& catalog, ProjectId project,
-                                    std::optional<uint32_t> end_epoch = std::nullopt);
+                                    std::optional<uint32_t> end_epoch = std::nullopt,
+                                    Status* skipped_damage = nullptr);
 
 // Likewise, for the usage of a project that has been counted.
 Task<Result<Usage>> ReadProjectUsage(RecordReader& reader, const Catalog& catalog,

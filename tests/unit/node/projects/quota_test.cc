@@ -139,6 +139,40 @@ TEST_P(QuotaTest, RecountIsExactBesideWriters) {
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 400));
 }
 
+TEST_P(QuotaTest, RecountOutlastsATransientMediumError) {
+  MakeProjects({"p"});
+  WriteFile("p/file", MakeData(2));
+  const SectorNumber sector = GetId("p/file").GetAddress().sector;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  Heal();
+  EXPECT_EQ(ReadUsage("p"), std::pair(2, 1));
+}
+
+TEST_P(QuotaTest, DirectoryThatIsEmptiedAsItBecomesAProject) {
+  MakeProjects({"p"});
+  MakeDirectories({"p/d"});
+  WriteFile("p/d/file", MakeData(2));
+  const EntryName entry = GetEntry("p/d/file");
+  const SectorNumber file_sector = GetId("p/d/file").GetAddress().sector;
+  // The creation waits for its first count, which reads the file.
+  bool is_counting = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == file_sector && !std::exchange(is_counting, true);
+  });
+  const auto create = [&]() -> Task<> {
+    CHECK(co_await Projects(first_).CreateProject(root_, entry.directory));
+  };
+  process_.Spawn(create());
+  ASSERT_TRUE(world_.RunUntil([&] { return is_counting; }, kLeasePeriod));
+  ASSERT_OK(Run(second_.Unlink(root_, entry)));
+  Heal();
+  EXPECT_EQ(ReadUsage("p/d"), std::pair(0, 0));
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+}
+
 TEST_P(QuotaTest, TakeoverAndRejoinLoseNoChange) {
   MakeProjects({"p"});
   for (int round = 1; round <= 2; ++round) {

@@ -1,0 +1,18 @@
+# Bug 2206: a transient medium error made a recount wrong
+
+**Found by** the simulator: seeds 401, 5002673, 5103206 and 5104794 at commit 79677b3d.
+
+**Symptom.** `fsck` found more files than the project counted, long after the device had recovered. Nothing had been logged about the count.
+
+**Cause.** A recount took an unreadable inode, directory or counter for an absent one, and stored the result.
+
+| option | verdict |
+| --- | --- |
+| Fail until every record is readable | One lost sector would keep the project uncounted, its snapshot retained and its walk repeating for good. |
+| **Repeat while the snapshot is under three lease periods old, then store the count with a warning** | Short faults heal, and a long walk is not repeated. |
+
+A change whose project or previous counter cannot be read is still dropped, because failing it would spread the damage to healthy files. The simulator
+already omitted the comparison of usage after a dropped change. Four more such places now report it: the accepted incomplete count, a damaged catalog,
+a damaged ancestor and the damaged journal of a slot's previous owner. The known issues list them.
+
+**Test.** `QuotaTest.RecountOutlastsATransientMediumError`.

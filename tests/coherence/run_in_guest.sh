@@ -42,6 +42,17 @@ mapfile -t modules < <(modprobe --dirname "$unpacked" --set-version "$version" -
   awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }')
 cp "${modules[@]}" "$root/modules/"
 printf '%q ' "$@" >"$root/command"
+# QEMU 7.2 can run a stale translation of code that another CPU is patching, and the kernel then
+# panics with int3. So the guest boots on one CPU, and a socket keeps receive timestamps enabled,
+# which every disk server's first and last connection would otherwise toggle.
+cat >"$root/keep_timestamps.py" <<EOF
+import os, signal, socket
+SO_TIMESTAMPNS = 35
+holder = socket.socket()
+holder.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+if os.fork() == 0:
+    signal.pause()
+EOF
 cat >"$root/init" <<EOF
 #!/busybox sh
 for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
@@ -57,6 +68,8 @@ for module in ${modules[*]##*/}; do /busybox insmod /modules/\$module; done
 /busybox mount -t 9p -o ro,cache=loose,msize=512000 work ${PWD@Q}
 /busybox ip link set lo up
 /busybox tr -d - </proc/sys/kernel/random/uuid >/etc/machine-id
+/usr/bin/python3 /keep_timestamps.py || /busybox poweroff -f
+for path in /sys/devices/system/cpu/cpu[1-9]/online; do echo 1 >\$path; done
 cd ${PWD@Q} && PATH=/usr/bin:/usr/sbin GUEST_MOUNT_OPTIONS=call_counters=off \\
   /usr/bin/setpriv --reuid $user_id --regid $user_id --clear-groups bash /command
 echo "guest exit code: \$?"
@@ -68,7 +81,7 @@ chmod +x "$root/init"
 share_options=security_model=none,readonly=on,multidevs=remap
 qemu-system-x86_64 -accel tcg -cpu max -smp 4 -m 4G -nographic -nic none -no-reboot \
   -kernel "$unpacked/boot/vmlinuz-$version" -initrd "$directory/initramfs" \
-  -append 'console=ttyS0 quiet panic=-1' \
+  -append 'console=ttyS0 quiet panic=-1 maxcpus=1 tsc=reliable' \
   -drive "file=$directory/tmp.img,format=raw,if=virtio,cache=unsafe" \
   -virtfs "local,path=/usr,mount_tag=usr,$share_options" \
   -virtfs "local,path=$PWD,mount_tag=work,$share_options" </dev/null | tee "$directory/console"

@@ -6,6 +6,7 @@
 //
 // Descriptors and running path walks still lead to the old directory, where an empty leaf would
 // hide files and accept new ones. So the seals stay until the entry in lost+found is repaired.
+#include <absl/cleanup/cleanup.h>
 #include <dirent.h>
 #include <spdlog/spdlog.h>
 
@@ -239,6 +240,11 @@ class RebuildStep {
   }
 
   Task<Status> Run(TransactionBody body) {
+    std::multiset<InodeId>& rebuilt = node_.removal_guard.GetRebuiltDirectories();
+    const absl::Cleanup erase_directory =
+        [&rebuilt, position = rebuilt.insert(plan_.is_inode_damaged ? old_id_ : InodeId())] {
+          rebuilt.erase(position);
+        };
     CO_RETURN_IF_ERROR(co_await change_.Run(body));
     for (const InodeId id : moved_directories_) {
       co_await RecallPathKey(session_, id);

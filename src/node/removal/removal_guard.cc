@@ -51,7 +51,7 @@ Task<Status> RemovalGuard::PrepareCommit(Session& session, Transaction& transact
     }
   });
   for (const InodeId id : directories) {
-    if (id != transaction.GetRemovedTree()) {
+    if (id != transaction.GetRemovedTree() && !rebuilt_directories_.contains(id)) {
       transaction.AddCommitCheck(CheckDirectoryLinked(session, id));
     }
   }

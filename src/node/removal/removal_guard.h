@@ -1,6 +1,8 @@
 // The commit hook that keeps changes out of removed trees.
 #pragma once
 
+#include <set>
+
 #include "node/directory/hash_trie.h"
 #include "node/file/open_files.h"
 #include "node/paths/directory_keys.h"
@@ -23,6 +25,10 @@ class RemovalGuard {
   // A repair can move a file without changing it, so its parent says nothing about its removal.
   void RecordLookup(const EntryName& entry, InodeId id, const Inode& inode);
 
+  // Changes of these directories need no check. A repair adds one whose entry it has found and
+  // whose inode is damaged, which rules out its removal.
+  std::multiset<InodeId>& GetRebuiltDirectories() { return rebuilt_directories_; }
+
  private:
   Task<Status> CheckDirectoryLinked(Session& session, InodeId id);
   Task<Status> CheckFileLinked(Session& session, InodeId id, InodeId parent);
@@ -30,6 +36,7 @@ class RemovalGuard {
   HashTrie& trie_;
   DirectoryKeys& directory_keys_;
   OpenFiles& files_;
+  std::multiset<InodeId> rebuilt_directories_;
   // Where lookups have found files with another parent. A miss gives ESTALE, and so a new lookup.
   BoundedCache<InodeId, std::pair<InodeId, std::string>> misplaced_files_{1024};
 };

@@ -15,8 +15,13 @@ Task<Result<bool>> IsDirectoryRemoved(RecordReader& reader, InodeId id) {
     if (const std::optional<Inode> inode = DecodeBody<Inode>((*version)->body)) {
       co_return inode->link_count == 0;
     }
+    if ((*version)->Is<Tombstone>()) {
+      co_return true;
+    }
+    // A removed tree keeps its other records, so they do not show that it is linked.
     if (!(*version)->body.empty()) {
-      co_return (*version)->Is<Tombstone>();
+      CO_RETURN_IF_ERROR(status);
+      co_return ReportDamage(id.GetAddress().sector, "invalid directory inode");
     }
   }
   co_return status.map([] { return true; });

@@ -5,8 +5,7 @@
 
 namespace diskbound {
 
-// Reads the device. A directory with a damaged inode counts as linked while another of its records
-// is intact.
+// Reads the device. Fails if the inode is damaged, unless another record shows its release.
 Task<Result<bool>> IsDirectoryRemoved(RecordReader& reader, InodeId id);
 
 // Returns ENOENT if `directory` has been removed, and otherwise reports the damage of `sector`.

@@ -91,6 +91,32 @@ TEST_P(RemoveTreeTest, FreedFilesAndBucketsRefuseChanges) {
   ExpectInodeCount(0);
 }
 
+// Bug 2321.
+TEST_P(RemoveTreeTest, FileOfAnUnreadableRemovedTreeRefusesChanges) {
+  CreateTree("t", 40);
+  const InodeId file = LookUpPath(second_, "t/0")->id;
+  const SectorNumber sector = GetId("t").GetAddress().sector;
+  ASSERT_EQ(RemoveTree("t"), 0);
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kRead && command.sector <= sector &&
+                      sector < command.sector + command.data.size() / kSectorSize;
+  });
+  EXPECT_EQ(RunForErrno(second_.Link(root_, file, MakeName("link"))), EIO);
+  EXPECT_EQ(RunForErrno(second_.SetAttributes(root_, file, {.size = 0})), EIO);
+  lun_.SetInterceptor(nullptr);
+  ExpectInodeCount(0);
+}
+
+TEST_P(RemoveTreeTest, DirectoryWithADamagedInodeIsRepairedAfterARemoval) {
+  CreateTree("t");
+  ASSERT_EQ(RemoveTree("t/a"), 0);
+  WaitForReclamation();
+  lun_.GetStore().Write(GetId("t").GetAddress().sector, Bytes(kSectorSize));
+  ASSERT_OK(Run(second_.RepairEntry(root_, MakeName("t"))));
+  ASSERT_OK(TryWriteFile(first_, "t/0", "new"));
+  ASSERT_OK(TryWriteFile(second_, "t/1", "new"));
+}
+
 TEST_P(RemoveTreeTest, UserNeedsThePermissionsOfOrdinaryCalls) {
   CreateUserTree();
   EXPECT_EQ(RemoveTree("home", user_), EACCES);

@@ -76,3 +76,6 @@ and in at 305, 268 and 301. The run with tiles there exceeded its time limit of 
 The client library published the same tiles one per transaction at 2,000 files/s. The node took 100 to 145 µs of CPU per sent tile, including its polling, and 43% of that in
 the kernel: a reply has at most 16,000 bytes, so a tile takes two. BLAKE2b took 1.6 s per GB, which is half of a receive of scenes. `dd` read a scene of the snapshot at 390 MB/s under the same load.
 Larger replies and a parallel hash are the next steps.
+
+The disk server's counters for 10,000 tiles in 20 directories show 2.2 reads per sent tile, and 1.04 writes and 0.54 CAWs per received one. So fewer
+commands would gain little.

@@ -88,3 +88,22 @@ def check_snapshot_keeps_a_removed_tree(cluster):
     expect_equal(read_tree(f"{root}/p/.snapshots/s"), expected, "the snapshot")
     expect_equal(read_file(f"{root}/p/.snapshots/s/t/a/7"), b"7", "a retained file")
     expect_clean_volume(cluster)
+
+
+@register_case()
+def check_tree_with_a_mount_point_is_refused(cluster):
+    (root,) = cluster.start_nodes("node")
+    raw = f"{root}/t/raw data"
+    os.makedirs(raw)
+    os.mkdir(f"{root}/t/raw")
+    write_file(f"{raw}/scene", b"scene")
+    os.symlink(".", f"{root}/link")
+    cluster.run_command("mount", "--bind", "--read-only", raw, raw).check_returncode()
+    try:
+        for path in (raw, f"{root}/t", f"{root}/link/t/"):
+            error = get_error(cluster, "remove-tree", path)
+            expect_true("mount point" in error, f"the error for {path} is {error!r}")
+        run_diskbound(cluster, "remove-tree", f"{root}/t/raw")
+        expect_equal(read_file(f"{raw}/scene"), b"scene", "the file below the mount")
+    finally:
+        cluster.run_command("umount", raw)

@@ -80,6 +80,20 @@ TEST_P(ProjectAdministrationTest, RefusesInvalidRequests) {
       EBUSY);
 }
 
+TEST_P(ProjectAdministrationTest, AllSchedulesTogetherStayWithinTheLimits) {
+  MakeProjects({"a", "b", "c", "d", "e"});
+  const auto set_schedule = [&](const std::string& path, project_protocol::Schedule schedule) {
+    return RunForErrno(Projects(first_).SetSchedule(root_, GetId(path), schedule));
+  };
+  for (const char* path : {"a", "b", "c", "d", "d"}) {
+    EXPECT_EQ(set_schedule(path, {.keep_hourly = 240}), 0);
+  }
+  EXPECT_EQ(set_schedule("e", {.keep_daily = 15}), ENOSPC);
+  EXPECT_EQ(set_schedule("e", {.keep_daily = 14}), 0);
+  EXPECT_EQ(set_schedule("e", {.keep_hourly = 60}), ENOSPC);
+  EXPECT_EQ(set_schedule("e", {.keep_hourly = 59}), 0);
+}
+
 TEST_P(ProjectAdministrationTest, EachHoldPreventsTheDeletion) {
   MakeProjects({"p"});
   TakeSnapshot("p", "s");

@@ -104,6 +104,17 @@ TEST_P(SnapshotTreeTest, RefusesChanges) {
             EROFS);
 }
 
+TEST_P(SnapshotTreeTest, ListsNoLocks) {
+  MakeProjects({"q"});
+  WriteFile("q/file", "contents");
+  TakeSnapshot("q", "s");
+  for (const char* path : {"q/.snapshots", "q/.snapshots/s/file"}) {
+    const auto locks = Run(first_.ListLocks(GetId(path)));
+    ASSERT_OK(locks);
+    EXPECT_TRUE(locks->empty());
+  }
+}
+
 TEST_P(SnapshotTreeTest, OnlyTheRootOfAProjectHasTheDirectory) {
   MakeDirectories({"d", "d/.snapshots"});
   EXPECT_TRUE(HasErrorCode(LookUpPath(first_, ".snapshots"), ENOENT));

@@ -32,6 +32,19 @@ class RemoveTreeTest : public ProjectFixture {
       ChangeAttributes(path, {.uid = user_.uid});
     }
   }
+  // Appends to the file `path` until that fails, and returns the error code.
+  int FillVolume(const std::string& path) {
+    const OpenedFile file = Run(first_.Create(root_, GetEntry(path), 0644, O_WRONLY)).value();
+    int code = 0;
+    for (const size_t size : {size_t{1} << 20, kBlockSize}) {
+      do {
+        code = RunForErrno(first_.Write(root_, file.handle, std::nullopt, Bytes(size)));
+      } while (code == 0);
+    }
+    CHECK(Run(first_.Sync(file.handle)));
+    first_.Release(file.handle);
+    return code;
+  }
   void ExpectInodeCount(uint64_t count) {
     WaitForReclamation();
     const CheckReport report = CheckVolume();
@@ -157,15 +170,36 @@ TEST_P(RemoveTreeTest, OnlyTheSnapshotsOfItsProjectRetainATree) {
 
 TEST_P(RemoveTreeTest, WorksOnAFullVolume) {
   CreateTree("t", 100);
-  const OpenedFile file = Run(first_.Create(root_, MakeName("filler"), 0644, O_WRONLY)).value();
-  for (const size_t size : {size_t{1} << 20, kBlockSize}) {
-    while (Run(first_.Write(root_, file.handle, std::nullopt, Bytes(size)))) {
-    }
-  }
-  ASSERT_OK(Run(first_.Sync(file.handle)));
-  first_.Release(file.handle);
+  ASSERT_EQ(FillVolume("filler"), ENOSPC);
   ASSERT_EQ(RemoveTree("t"), 0);
   ExpectInodeCount(1);
+}
+
+TEST_P(RemoveTreeTest, RetainedTreeDoesNotPostponeEnospc) {
+  const Tree tree = CreateTree("t", 100);
+  ASSERT_OK(Run(first_.Link(root_, GetId("t/a/b/0"), MakeName("link"))));
+  TakeSnapshot("", "s");
+  ASSERT_EQ(FillVolume("filler"), ENOSPC);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  for (int count = 0; count < 5; ++count) {
+    world_.RunFor(kLeasePeriod);
+    EXPECT_EQ(FillVolume("filler"), ENOSPC);
+  }
+  EXPECT_EQ(ReadSnapshotTree(".snapshots/s/t"), tree);
+  ASSERT_EQ(DeleteSnapshot("", "s"), 0);
+  world_.RunFor(first_.GetSuperblock().GetTiming().damage_retry_delay);
+  ExpectInodeCount(2);
+}
+
+TEST_P(RemoveTreeTest, FullVolumeGetsBackWhatNoSnapshotRetains) {
+  const Tree tree = CreateTree("t", 100);
+  TakeSnapshot("", "s");
+  ASSERT_EQ(FillVolume("t/a/b/filler"), ENOSPC);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  ASSERT_OK(TryWriteFile(first_, "new", std::string(1 << 20, 'x')));
+  EXPECT_EQ(ReadSnapshotTree(".snapshots/s/t"), tree);
+  CheckVolume();
 }
 
 }  // namespace

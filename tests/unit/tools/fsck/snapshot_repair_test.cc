@@ -1,6 +1,7 @@
 // Damage of what snapshots own, on mounted nodes and in a repair.
 #include <fstream>
 
+#include "format/name_hash.h"
 #include "format/reserved_records.h"
 #include "format/version_records.h"
 #include "node/api/backups.h"
@@ -48,6 +49,28 @@ class SnapshotRepairTest : public ProjectFixture {
       ++address.sector;
     }
     return address;
+  }
+  // Returns the retained garbage inodes that own further blocks.
+  std::vector<SectorNumber> FindRetainedGarbage() {
+    const auto read_inode = [&](BlockNumber block) {
+      return DecodeBody<Inode>(GetView().ReadImage(GetFirstSector(block)).value().body).value();
+    };
+    std::vector<SectorNumber> sectors;
+    for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+      BlockNumber block =
+          GetView().ReadRecord<RetentionHead>(GetRetention().GetAddress(index))->first_block;
+      while (block != kNoBlock) {
+        RetentionLinks links = read_inode(block).retention_links;
+        links.members.push_back({std::exchange(block, links.next_block)});
+        for (const InodeBlock member : links.members) {
+          if (const Inode inode = read_inode(member.block);
+              inode.mode == 0 && !inode.extents.empty()) {
+            sectors.push_back(GetFirstSector(member.block));
+          }
+        }
+      }
+    }
+    return sectors;
   }
   void ZeroSectors(SectorNumber sector, size_t count = 1) {
     lun_.GetStore().Write(sector, Bytes(count * kSectorSize));
@@ -174,6 +197,50 @@ TEST_P(SnapshotRepairTest, LostBucketIsAnErrorAndNotEmpty) {
   RepairAndMount();
   EXPECT_EQ(RunForErrno(third_.ListDirectory(root_, LookUpPath(third_, "p/.snapshots/s")->id)),
             EIO);
+}
+
+TEST_P(SnapshotRepairTest, LeakedBucketIsAnErrorAndNotEmpty) {
+  ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+  MakeDirectories({"p/d"});
+  for (const auto& [name, contents] : tree_) {
+    MovePath("p/" + name, "p/d/" + name);
+  }
+  WaitForReclamation();
+  TakeSnapshot("p", "s");
+  ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
+  WaitForReclamation();
+  UnmountNodes();
+  const std::vector<SectorNumber> sectors = FindRetainedGarbage();
+  ASSERT_FALSE(sectors.empty());
+  for (const SectorNumber sector : sectors) {
+    ZeroSectors(sector);
+  }
+  RepairAndMount();
+  EXPECT_EQ(RunForErrno(third_.ListDirectory(root_, LookUpPath(third_, "p/.snapshots/s/d")->id)),
+            EIO);
+}
+
+TEST_P(SnapshotRepairTest, RemovalFromLostAndFoundKeepsTheSnapshot) {
+  MakeDirectories({"p/d"});
+  WriteFile("p/d/file", "contents");
+  TakeSnapshot("p", "t");
+  // The bucket splits, so the snapshot reads a copy of it instead of its children.
+  for (const auto& [name, contents] : tree_) {
+    WriteFile("p/d/" + name, "");
+  }
+  const RecordAddress root_bucket = GetId("p/d").GetAddress(kRootBucketIndex);
+  UnmountNodes();
+  const InteriorBucket interior = GetView().ReadRecord<InteriorBucket>(root_bucket).value();
+  ZeroSectors(NameHash("file", first_.GetSuperblock().volume_key).GetChildAddress(interior, 0).sector);
+  RepairAndMount();
+  const InodeId lost_and_found = LookUpPath(third_, "lost+found")->id;
+  const auto listing = Run(third_.ListDirectory(root_, lost_and_found)).value();
+  ASSERT_FALSE(listing->entries.empty());
+  for (const DirectoryEntry& entry : listing->entries) {
+    ASSERT_OK(Run(third_.Unlink(root_, {lost_and_found, entry.name})));
+  }
+  WaitForReclamation();
+  EXPECT_EQ(ReadSnapshotTree(third_, "p/.snapshots/t/d"), (Tree{{"file", "contents"}}));
 }
 
 TEST_P(SnapshotRepairTest, LostProjectRootKeepsTheOtherSnapshots) {

@@ -222,9 +222,10 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
-- [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
+- [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
+- [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
 
 ## Other bugs
 
@@ -483,6 +484,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)
+- [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
 - [Bug 1906: a load saw the node's own lost store after its rejoin](bug-1906-lost-store-after-rejoin.md)
 - [Bug 2020: a copy to the volume dropped ACLs, and widened access](bug-2020-acls-are-dropped.md)
 - [2040: a write-protected snapshot did not mount](bug-2040-write-protected-snapshot.md)
@@ -490,3 +492,8 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
 - [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)
+- [Bug 2141: `locks` on a file of a snapshot reported damage](bug-2141-locks-of-a-snapshot.md)
+- [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
+- [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)
+- [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
+- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)

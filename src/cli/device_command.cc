@@ -1,25 +1,23 @@
 #include "cli/device_command.h"
 
-#include <mntent.h>
-
 #include <filesystem>
 #include <random>
 
 #include "base/leaving_node.h"
 #include "device/open_device.h"
+#include "tools/admin/mount_list.h"
 
 namespace diskbound {
 namespace {
 
 // Returns the device of the volume that is mounted at `path`, or else nothing.
 std::optional<std::string> FindMountedDevice(const std::filesystem::path& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
   std::optional<std::string> device;
-  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    if (std::filesystem::path(entry->mnt_dir) / "" == (path / "").lexically_normal() &&
-        std::string_view(entry->mnt_type).ends_with(".diskbound")) {
-      device = entry->mnt_fsname;
+  for (const MountDescription& mount :
+       ListProcessMounts().value_or(std::vector<MountDescription>())) {
+    if (mount.is_diskbound &&
+        std::filesystem::path(mount.mount_point) / "" == (path / "").lexically_normal()) {
+      device = mount.device;
     }
   }
   return device;

@@ -8,7 +8,11 @@ namespace diskbound {
 namespace {
 
 Task<Result<std::vector<LockDescription>>> ListFileLocks(Node& node, Session& session, InodeId id) {
-  return DescribeLocks(session, node.advisory_locks, node.lock_queues, id);
+  // No lock of a snapshot's file is recorded.
+  if (IsSnapshotInode(id)) {
+    co_return std::vector<LockDescription>();
+  }
+  co_return co_await DescribeLocks(session, node.advisory_locks, node.lock_queues, id);
 }
 
 }  // namespace

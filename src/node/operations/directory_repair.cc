@@ -281,6 +281,9 @@ class RebuildStep {
 
   Task<Status> TransferAttributes(Transaction& transaction) {
     CO_ASSIGN_OR_RETURN(Inode new_inode, co_await ReadEntryInode(transaction, new_id_));
+    // The files have moved without a change of their inodes, whatever snapshots contain them.
+    new_inode.former_project = kAllProjects;
+    new_inode.former_epoch = transaction.GetEpoch();
     if (plan_.is_inode_damaged) {
       new_inode.access_time = repair_protocol::kLostInodeAccessTime;
       transaction.Write(new_id_.GetAddress(), new_inode);

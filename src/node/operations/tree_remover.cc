@@ -54,6 +54,9 @@ struct RemovalStep {
   // The blocks that the advance of the cursor frees, by birth epoch.
   std::map<uint32_t, std::vector<BlockRun>> runs;
   int64_t file_count = 0;
+  // The volume has no block for a garbage inode that a snapshot would retain, so the step unlinks
+  // each file. It takes all remaining leaves, since the cursor may be unable to advance.
+  bool unlinks_each_file = false;
 };
 
 const Credentials& GetRemoverCredentials() {
@@ -263,6 +266,11 @@ class TreeRemover {
     trees_.RecordFailure(tree.id);
   }
 
+  // A wait for blocks would time out, since it waits for the running removals too.
+  Status CheckVolumeNotFull() {
+    return session_.GetAllocator().ExpectsSpace(kSectorsPerBlock) ? Status() : MakeError(ENOSPC);
+  }
+
   // Each unfinished tree occupies the orphan queue. Beyond the limit, one leaf per heartbeat may
   // add further ones.
   bool MayAddTrees() {
@@ -288,11 +296,13 @@ class TreeRemover {
       trees_.RecordEnd(id);
       co_return false;
     }
+    step.unlinks_each_file =
+        session_.GetCoverage().MayCoverOrphan(step.inode) && !CheckVolumeNotFull();
     TrieScan scan(runner_.GetReader(), id, step.inode.removal.cursor, &runner_);
     step.next_cursor = step.inode.removal.cursor;
     for (bool has_more = true; has_more;) {
       std::vector<TreeEntry> entries;
-      CO_ASSIGN_OR_RETURN(has_more, co_await ScanEntries(scan, entries));
+      CO_ASSIGN_OR_RETURN(has_more, co_await ScanEntries(step, scan, entries));
       CO_RETURN_IF_ERROR(co_await HandleEntries(step, entries));
     }
     step.next_cursor = scan.GetCursor();
@@ -307,7 +317,8 @@ class TreeRemover {
 
   // Adds the entries of at least one leaf, unless its subdirectories must wait. Returns whether the
   // step may have more.
-  Task<Result<bool>> ScanEntries(TrieScan& scan, std::vector<TreeEntry>& entries) {
+  Task<Result<bool>> ScanEntries(const RemovalStep& step, TrieScan& scan,
+                                 std::vector<TreeEntry>& entries) {
     const auto is_directory = [](const DirectoryEntry& entry) { return entry.type == DT_DIR; };
     for (bool has_directory = false; entries.size() < kMaxStepEntryCount && !has_directory;) {
       CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, co_await scan.PeekLeaf());
@@ -324,7 +335,7 @@ class TreeRemover {
       for (DirectoryEntry& entry : leaf.entries) {
         entries.push_back({version->address, std::move(entry)});
       }
-      if (entry_budget_ == 0) {
+      if (entry_budget_ == 0 && !step.unlinks_each_file) {
         co_return false;
       }
     }
@@ -339,7 +350,7 @@ class TreeRemover {
   // Returns false if the file needs a transaction on its inode.
   Task<bool> TryAddFile(RemovalStep& step, const DirectoryEntry& entry) {
     const absl::flat_hash_set<BlockNumber>& open_files = *step.tree.open_files;
-    if (entry.type == DT_DIR || open_files.contains(entry.inode.block) ||
+    if (entry.type == DT_DIR || step.unlinks_each_file || open_files.contains(entry.inode.block) ||
         open_files.contains(kPinningMarker.block)) {
       co_return false;
     }
@@ -473,6 +484,7 @@ class TreeRemover {
 
   Task<Status> MoveToLostAndFound(RemovalStep& step, const TreeEntry& entry) {
     const InodeId id = entry.entry.inode;
+    CO_RETURN_IF_ERROR(CheckVolumeNotFull());
     CO_ASSIGN_OR_RETURN(const InodeId directory,
                         co_await FindOrCreateLostAndFound(node_, session_));
     EntryName target = {directory};
@@ -535,6 +547,7 @@ class TreeRemover {
         min_birth_epoch = is_covered ? std::min(min_birth_epoch, birth_epoch) : min_birth_epoch;
       }
     }
+    CO_RETURN_IF_ERROR(covered_runs.empty() ? Status() : CheckVolumeNotFull());
     if (!free_runs.empty()) {
       CountBranch("tree_removal.files_freed");
       CO_RETURN_IF_ERROR(co_await AddGarbageRuns(session_, transaction, std::move(free_runs), {},

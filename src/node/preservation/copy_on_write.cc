@@ -183,6 +183,10 @@ class CopyPlan {
     if (MayRemoveInPlace() && !allocator.ExpectsSpace(copies_.size())) {
       co_return false;
     }
+    // The wait would include this removal's own frees, and so time out.
+    if (transaction_.GetRemovedTree() != InodeId() && !allocator.ExpectsSpace(copies_.size())) {
+      co_return MakeError(ENOSPC);
+    }
     // The copies of accepted writes must not fail.
     const ReserveAccess reserve_access =
         transaction_.IsVisible() ? ReserveAccess::kNone : ReserveAccess::kVolumeReserve;

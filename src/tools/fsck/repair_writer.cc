@@ -65,14 +65,27 @@ Task<Status> RepairWriter::ApplyFix(VolumeReader& reader, const RecordFix& fix) 
   if (body == value.body && tag == value.tag) {
     co_return Status();
   }
-  // A repair can move an inode to another project, whatever snapshots contain it.
   if (std::optional<Inode> inode = DecodeBody<Inode>(body);
       inode && epoch_ > 0 && inode->link_count > 0 && !fix.tag) {
-    inode->former_project = kAllProjects;
-    inode->former_epoch = epoch_;
+    AddToAllProjects(*inode);
     body = EncodeBody(*inode);
   }
   co_return co_await WriteBody(fix.address, std::move(body), tag);
+}
+
+Task<Status> RepairWriter::RecordMovedInode(VolumeReader& reader, InodeId id) {
+  if (epoch_ == 0) {
+    co_return Status();
+  }
+  const RecordFix fix = EditRecord<Inode>(RepairStage::kSalvage, id.GetAddress(),
+                                          [this](Inode& inode) { AddToAllProjects(inode); });
+  co_return co_await ApplyFix(reader, fix);
+}
+
+void RepairWriter::AddToAllProjects(Inode& inode) const {
+  inode.former_project = kAllProjects;
+  inode.former_epoch = epoch_;
+  inode.identifies_entry = false;
 }
 
 Task<Status> RepairWriter::WriteBody(RecordAddress address, Bytes body,

@@ -28,11 +28,15 @@ class RepairWriter {
     return WriteBody(address, EncodeBody(body), std::nullopt);
   }
   Task<Status> ApplyFix(VolumeReader& reader, const RecordFix& fix);
+  // Keeps the inode `id`, which gets an entry in another directory, in the snapshots that have it.
+  Task<Status> RecordMovedInode(VolumeReader& reader, InodeId id);
 
   [[nodiscard]] uint64_t GetWrittenSectorCount() const { return written_sector_count_; }
 
  private:
   Task<Status> RenewLockIfDue();
+  // A repair can move an inode to another project, whatever snapshots contain it.
+  void AddToAllProjects(Inode& inode) const;
   // Also writes the record's mirror, if it has one. Without `tag`, the record keeps its tag.
   Task<Status> WriteBody(RecordAddress address, Bytes body, std::optional<VersionTag> tag);
 

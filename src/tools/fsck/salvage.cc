@@ -28,6 +28,7 @@ class Salvage {
         CO_RETURN_IF_ERROR(co_await RebuildTree(lost.id));
         analysis_.suspects.damaged_files.erase(lost.id);
       }
+      CO_RETURN_IF_ERROR(co_await writer_.RecordMovedInode(reader_, lost.id));
       CO_ASSIGN_OR_RETURN(const std::string name, co_await AddEntry(directory.inode, lost));
       if (report.salvaged_inode_count++ < analysis_.options.max_listed_problem_count) {
         report.salvaged_paths.push_back(fmt::format("/{}/{}", directory.name, name));

@@ -330,7 +330,10 @@ class SpaceCheck {
                          PathNode(nullptr, "", {block, address.allocation_id}),
                          "it has no links and is not listed as an orphan");
       }
-      analysis_.AddFix(ReplaceRecord(RepairStage::kAccounting, address, Tombstone()));
+      // Without a tag, a snapshot would read the tombstone of a bucket as an empty leaf.
+      RecordFix fix = ReplaceRecord(RepairStage::kAccounting, address, Tombstone());
+      fix.tag = {.epoch = analysis_.epoch};
+      analysis_.AddFix(std::move(fix));
     }
   }
 

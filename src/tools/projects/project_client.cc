@@ -1,12 +1,12 @@
 #include "tools/projects/project_client.h"
 
-#include <mntent.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <set>
 
 #include "base/limits.h"
+#include "tools/admin/mount_list.h"
 #include "tools/admin/node_client.h"
 #include "tools/admin/text.h"
 
@@ -52,22 +52,16 @@ Status MakePathsAbsolute(const std::string& directory, ProjectList& list) {
 
 // Returns only that of the working directory, if it is in one.
 Result<std::vector<std::string>> FindMountPoints() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
-  if (!table) {
-    return MakeSystemError("cannot read", "/proc/self/mounts");
-  }
+  ASSIGN_OR_RETURN(const std::vector<MountDescription> mounts, ListProcessMounts());
   std::error_code error;
   const std::string working_directory = fs::current_path(error).string() + "/";
   std::vector<std::string> mount_points;
-  mntent entry{};
-  std::array<char, 8 * PATH_MAX> buffer{};
-  while (getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    if (std::string_view(entry.mnt_type).ends_with(".diskbound")) {
-      if (working_directory.starts_with(std::string(entry.mnt_dir) + "/")) {
-        return std::vector<std::string>{entry.mnt_dir};
+  for (const MountDescription& mount : mounts) {
+    if (mount.is_diskbound) {
+      if (working_directory.starts_with(mount.mount_point + "/")) {
+        return std::vector<std::string>{mount.mount_point};
       }
-      mount_points.emplace_back(entry.mnt_dir);
+      mount_points.push_back(mount.mount_point);
     }
   }
   if (mount_points.empty()) {

@@ -50,27 +50,39 @@ class SnapshotRepairTest : public ProjectFixture {
     }
     return address;
   }
-  // Returns the retained garbage inodes that own further blocks.
-  std::vector<SectorNumber> FindRetainedGarbage() {
-    const auto read_inode = [&](BlockNumber block) {
-      return DecodeBody<Inode>(GetView().ReadImage(GetFirstSector(block)).value().body).value();
-    };
-    std::vector<SectorNumber> sectors;
-    for (size_t index = 0; index < kSectorsPerBlock; ++index) {
-      BlockNumber block =
-          GetView().ReadRecord<RetentionHead>(GetRetention().GetAddress(index))->first_block;
-      while (block != kNoBlock) {
-        RetentionLinks links = read_inode(block).retention_links;
-        links.members.push_back({std::exchange(block, links.next_block)});
-        for (const InodeBlock member : links.members) {
-          if (const Inode inode = read_inode(member.block);
-              inode.mode == 0 && !inode.extents.empty()) {
-            sectors.push_back(GetFirstSector(member.block));
-          }
+  Inode ReadOrphan(BlockNumber block) {
+    return DecodeBody<Inode>(GetView().ReadImage(GetFirstSector(block)).value().body).value();
+  }
+  // Returns the orphans in the lists of all snapshots.
+  std::vector<BlockNumber> ListRetainedBlocks() {
+    std::vector<BlockNumber> blocks;
+    const CatalogPage catalog = SnapshotChecker(lun_.GetStore(), GetView()).ReadCatalog();
+    for (const SnapshotEntry& snapshot : catalog.snapshots) {
+      for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+        BlockNumber block =
+            GetView().ReadRecord<RetentionHead>(snapshot.retention.GetAddress(index))->first_block;
+        while (block != kNoBlock) {
+          const RetentionLinks links = ReadOrphan(block).retention_links;
+          blocks.push_back(std::exchange(block, links.next_block));
+          std::ranges::transform(links.members, std::back_inserter(blocks), &InodeBlock::block);
         }
       }
     }
-    return sectors;
+    return blocks;
+  }
+  // Creates "p/d/file" and the snapshot "t". Then splits the directory's bucket, and returns the
+  // file's new leaf, which the snapshot does not read.
+  SectorNumber CreateLeafAfterSnapshot() {
+    MakeDirectories({"p/d"});
+    WriteFile("p/d/file", "contents");
+    TakeSnapshot("p", "t");
+    for (const auto& [name, contents] : tree_) {
+      WriteFile("p/d/" + name, "");
+    }
+    WaitForReclamation();
+    const InteriorBucket interior =
+        GetView().ReadRecord<InteriorBucket>(GetId("p/d").GetAddress(kRootBucketIndex)).value();
+    return NameHash("file", first_.GetSuperblock().volume_key).GetChildAddress(interior, 0).sector;
   }
   void ZeroSectors(SectorNumber sector, size_t count = 1) {
     lun_.GetStore().Write(sector, Bytes(count * kSectorSize));
@@ -210,10 +222,11 @@ TEST_P(SnapshotRepairTest, LeakedBucketIsAnErrorAndNotEmpty) {
   ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
   WaitForReclamation();
   UnmountNodes();
-  const std::vector<SectorNumber> sectors = FindRetainedGarbage();
-  ASSERT_FALSE(sectors.empty());
-  for (const SectorNumber sector : sectors) {
-    ZeroSectors(sector);
+  // Garbage inodes own the directory's trie blocks.
+  for (const BlockNumber block : ListRetainedBlocks()) {
+    if (const Inode inode = ReadOrphan(block); inode.mode == 0 && !inode.is_copy) {
+      ZeroSectors(GetFirstSector(block));
+    }
   }
   RepairAndMount();
   EXPECT_EQ(RunForErrno(third_.ListDirectory(root_, LookUpPath(third_, "p/.snapshots/s/d")->id)),
@@ -221,26 +234,31 @@ TEST_P(SnapshotRepairTest, LeakedBucketIsAnErrorAndNotEmpty) {
 }
 
 TEST_P(SnapshotRepairTest, RemovalFromLostAndFoundKeepsTheSnapshot) {
-  MakeDirectories({"p/d"});
-  WriteFile("p/d/file", "contents");
-  TakeSnapshot("p", "t");
-  // The bucket splits, so the snapshot reads a copy of it instead of its children.
-  for (const auto& [name, contents] : tree_) {
-    WriteFile("p/d/" + name, "");
-  }
-  const RecordAddress root_bucket = GetId("p/d").GetAddress(kRootBucketIndex);
+  const SectorNumber sector = CreateLeafAfterSnapshot();
+  const InodeId id = GetId("p/d/file");
   UnmountNodes();
-  const InteriorBucket interior = GetView().ReadRecord<InteriorBucket>(root_bucket).value();
-  ZeroSectors(NameHash("file", first_.GetSuperblock().volume_key).GetChildAddress(interior, 0).sector);
+  ZeroSectors(sector);
   RepairAndMount();
   const InodeId lost_and_found = LookUpPath(third_, "lost+found")->id;
   const auto listing = Run(third_.ListDirectory(root_, lost_and_found)).value();
-  ASSERT_FALSE(listing->entries.empty());
   for (const DirectoryEntry& entry : listing->entries) {
     ASSERT_OK(Run(third_.Unlink(root_, {lost_and_found, entry.name})));
   }
   WaitForReclamation();
+  EXPECT_THAT(ListRetainedBlocks(), testing::Contains(id.block));
   EXPECT_EQ(ReadSnapshotTree(third_, "p/.snapshots/t/d"), (Tree{{"file", "contents"}}));
+}
+
+TEST_P(SnapshotRepairTest, RemovalOfARebuiltDirectoryKeepsTheSnapshot) {
+  const SectorNumber sector = CreateLeafAfterSnapshot();
+  const InodeId id = GetId("p/d/file");
+  // The rebuild moves the other leaves, with the file.
+  ZeroSectors(SectorNumber(sector.GetValue() ^ 1));
+  ASSERT_OK(Run(second_.RepairEntry(root_, GetEntry("p/d"))));
+  ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
+  WaitForReclamation();
+  EXPECT_THAT(ListRetainedBlocks(), testing::Contains(id.block));
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/t/d"), (Tree{{"file", "contents"}}));
 }
 
 TEST_P(SnapshotRepairTest, LostProjectRootKeepsTheOtherSnapshots) {

@@ -505,5 +505,8 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2174: send took a directory, a device or `-` for a prefix](bug-2174-output-is-no-prefix.md)
 - [Bug 2176: a write to an unlinked file made send compare all files](bug-2176-unlinked-file-forces-full-comparison.md)
 - [Bug 2177: after a repair, incremental backups omitted changed files](bug-2177-stale-entry-identity-after-repair.md)
+- [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
+- [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
+- [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)

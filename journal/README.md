@@ -510,3 +510,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)
+- [Bug 2321: a freed file of a removed tree accepted a write](bug-2321-unreadable-removed-tree.md)

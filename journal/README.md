@@ -224,6 +224,8 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
+- [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
+- [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
 - [Bug 2175: an offline repair made the rest of a series unrestorable](bug-2175-repair-changes-the-base.md)
 
 ## Other bugs
@@ -491,6 +493,11 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
 - [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)
+- [Bug 2141: `locks` on a file of a snapshot reported damage](bug-2141-locks-of-a-snapshot.md)
+- [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
+- [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)
+- [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
+- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2170: after a failed night, the manual chose a base that had no backup](bug-2170-base-of-failed-send.md)
 - [Bug 2171: a resumed receive reported success for files that had been removed](bug-2171-removal-during-unfinished-receive.md)
 - [Bug 2172: receive dropped Unicode tag characters from names](bug-2172-tag-characters-in-names.md)
@@ -503,3 +510,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)
+- [Bug 2321: a freed file of a removed tree accepted a write](bug-2321-unreadable-removed-tree.md)

@@ -6,6 +6,7 @@
 //
 // Descriptors and running path walks still lead to the old directory, where an empty leaf would
 // hide files and accept new ones. So the seals stay until the entry in lost+found is repaired.
+#include <absl/cleanup/cleanup.h>
 #include <dirent.h>
 #include <spdlog/spdlog.h>
 
@@ -239,6 +240,11 @@ class RebuildStep {
   }
 
   Task<Status> Run(TransactionBody body) {
+    std::multiset<InodeId>& rebuilt = node_.removal_guard.GetRebuiltDirectories();
+    const absl::Cleanup erase_directory =
+        [&rebuilt, position = rebuilt.insert(plan_.is_inode_damaged ? old_id_ : InodeId())] {
+          rebuilt.erase(position);
+        };
     CO_RETURN_IF_ERROR(co_await change_.Run(body));
     for (const InodeId id : moved_directories_) {
       co_await RecallPathKey(session_, id);
@@ -281,6 +287,9 @@ class RebuildStep {
 
   Task<Status> TransferAttributes(Transaction& transaction) {
     CO_ASSIGN_OR_RETURN(Inode new_inode, co_await ReadEntryInode(transaction, new_id_));
+    // The files have moved without a change of their inodes, whatever snapshots contain them.
+    new_inode.former_project = kAllProjects;
+    new_inode.former_epoch = transaction.GetEpoch();
     if (plan_.is_inode_damaged) {
       new_inode.access_time = repair_protocol::kLostInodeAccessTime;
       transaction.Write(new_id_.GetAddress(), new_inode);

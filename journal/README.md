@@ -226,6 +226,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
 - [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
 - [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
+- [Bug 2147: a transient medium error during remove-tree left an inconsistent directory](bug-2147-unreadable-inode-in-a-removed-tree.md)
 - [Bug 2175: an offline repair made the rest of a series unrestorable](bug-2175-repair-changes-the-base.md)
 
 ## Other bugs

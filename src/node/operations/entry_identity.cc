@@ -16,11 +16,15 @@ void ToggleEntry(const Session& session, const EntryName& entry, Inode& inode) {
 }
 
 // A file of an earlier format, or one that a repair has moved, does not know its entry.
-void CorrectOnlyEntry(const Session& session, const EntryName& entry, Inode& inode) {
+Task<Status> CorrectOnlyEntry(Session& session, InodeId id, const EntryName& entry, Inode& inode) {
   if (!S_ISDIR(inode.mode) && inode.link_count == 1) {
+    if (inode.identifies_entry && inode.parent != entry.directory) {
+      CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
+    }
     inode.has_contents_mark = inode.has_contents_mark && inode.parent == entry.directory;
     SetOnlyEntry(session, entry, inode);
   }
+  co_return Status();
 }
 
 }  // namespace
@@ -48,7 +52,7 @@ Task<Status> RecordAddedEntry(Session& session, const EntryName& entry, Inode& i
 
 Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& entry,
                                 Inode& inode) {
-  CorrectOnlyEntry(session, entry, inode);
+  CO_RETURN_IF_ERROR(co_await CorrectOnlyEntry(session, id, entry, inode));
   CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
   if (inode.identifies_entry && inode.link_count > 1) {
     ToggleEntry(session, entry, inode);
@@ -58,7 +62,7 @@ Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& e
 
 Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& source,
                               const EntryName& target, Inode& inode) {
-  CorrectOnlyEntry(session, source, inode);
+  CO_RETURN_IF_ERROR(co_await CorrectOnlyEntry(session, id, source, inode));
   if (source.directory != target.directory) {
     CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
     // The change of the source's leaf recalls the keys that rely on the mark.

@@ -491,7 +491,8 @@ class TreeRemover {
     const auto move = [&](Transaction& transaction,
                           DirectoryChange& change) -> Task<Result<size_t>> {
       Result<Inode> inode = co_await ReadEntryInode(transaction, id);
-      if (!IsDamage(inode)) {
+      // A directory cannot move without a change of its parent, so the removal waits for it.
+      if (!IsDamage(inode) || entry.entry.type == DT_DIR) {
         CO_RETURN_IF_ERROR(inode);
       }
       EntryEditor editor(session_, node_.trie, transaction);

@@ -45,6 +45,16 @@ class RemoveTreeTest : public ProjectFixture {
     first_.Release(file.handle);
     return code;
   }
+  // Removes the tree `path` while the inode `id` is invalid, and then restores that.
+  void RemoveTreeDuringDamage(const std::string& path, InodeId id) {
+    world_.RunFor(kLeasePeriod);
+    Bytes image(kSectorSize);
+    lun_.GetStore().Read(id.GetAddress().sector, image);
+    lun_.GetStore().Write(id.GetAddress().sector, Bytes(kSectorSize));
+    CHECK(RemoveTree(path) == 0);
+    WaitForReclamation();
+    lun_.GetStore().Write(id.GetAddress().sector, image);
+  }
   void ExpectInodeCount(uint64_t count) {
     WaitForReclamation();
     const CheckReport report = CheckVolume();
@@ -144,6 +154,26 @@ TEST_P(RemoveTreeTest, DamagedInodeDoesNotStopTheRemoval) {
   EXPECT_EQ(Run(second_.ListDirectory(root_, GetId("lost+found"))).value()->entries.at(0).name,
             fmt::format("damaged-{}", file.block));
   EXPECT_EQ(Run(second_.GetSpaceStatistics())->inode_count, 3);
+}
+
+TEST_P(RemoveTreeTest, RemovalWaitsForAnUnreadableSubdirectory) {
+  CreateTree("t");
+  RemoveTreeDuringDamage("t", GetId("t/a"));
+  // Only an empty lost+found is left.
+  ExpectInodeCount(1);
+}
+
+TEST_P(RemoveTreeTest, SnapshotKeepsAFileThatWasUnreadableDuringTheRemoval) {
+  MakeProjects({"p"});
+  const Tree tree = CreateTree("p/t");
+  TakeSnapshot("p", "s");
+  const InodeId file = GetId("p/t/0");
+  RemoveTreeDuringDamage("p/t", file);
+  const uint64_t retained_count = CheckVolume().orphan_inode_count;
+  RemoveFile(fmt::format("lost+found/damaged-{}", file.block));
+  WaitForReclamation();
+  EXPECT_EQ(CheckVolume().orphan_inode_count, retained_count + 1);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s/t"), tree);
 }
 
 TEST_P(RemoveTreeTest, ProjectsAreRefused) {

@@ -49,7 +49,7 @@ test-tsan:
 test-sendfile: $(BUILD_DIRECTORY)/build.ninja
 	$(LOCKED_BUILD) --target diskbound
 	tests/coherence/run_in_guest.sh linux-image-6.12-amd64 tests/regression/run_regressions.py \
-	  --binary $(BUILD_DIRECTORY)/diskbound --min-lease-seconds 10 \
+	  --binary $(BUILD_DIRECTORY)/diskbound --min-lease-seconds 10 -o call_counters=off \
 	  204.appending 204.file_with 1002. 1133.open 1137.size_directly 1160.end_of_file \
 	  1202.sendfile_after_peer_read 1243.sendfile
 

@@ -48,7 +48,9 @@ printf '%q ' "$@" >"$root/command"
 cat >"$root/keep_timestamps.py" <<EOF
 import os, signal, socket
 SO_TIMESTAMPNS = 35
-holder = socket.socket()
+# The first TCP connection also patches code, when it initializes the kernel's hash secrets.
+listener = socket.create_server(("127.0.0.1", 0))
+holder = socket.create_connection(listener.getsockname())
 holder.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
 if os.fork() == 0:
     signal.pause()

@@ -224,7 +224,14 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
+- [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
+- [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
+- [Bug 2147: a transient medium error during remove-tree left an inconsistent directory](bug-2147-unreadable-inode-in-a-removed-tree.md)
 - [Bug 2175: an offline repair made the rest of a series unrestorable](bug-2175-repair-changes-the-base.md)
+- [Bug 2201: users could use up root's reserve](bug-2201-users-consume-the-reserve.md)
+- [Bug 2204: fallocate and deleted files ignored the quota](bug-2204-growth-without-quota.md)
+- [Bug 2205: a deleted project's files got the quota of a new one](bug-2205-reused-project-id.md)
+- [Bug 2206: a transient medium error made a recount wrong](bug-2206-recount-beside-damage.md)
 
 ## Other bugs
 
@@ -491,6 +498,11 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
 - [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)
+- [Bug 2141: `locks` on a file of a snapshot reported damage](bug-2141-locks-of-a-snapshot.md)
+- [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
+- [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)
+- [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
+- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2170: after a failed night, the manual chose a base that had no backup](bug-2170-base-of-failed-send.md)
 - [Bug 2171: a resumed receive reported success for files that had been removed](bug-2171-removal-during-unfinished-receive.md)
 - [Bug 2172: receive dropped Unicode tag characters from names](bug-2172-tag-characters-in-names.md)
@@ -498,9 +510,14 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2174: send took a directory, a device or `-` for a prefix](bug-2174-output-is-no-prefix.md)
 - [Bug 2176: a write to an unlinked file made send compare all files](bug-2176-unlinked-file-forces-full-comparison.md)
 - [Bug 2177: after a repair, incremental backups omitted changed files](bug-2177-stale-entry-identity-after-repair.md)
+- [Bug 2200: users could not write on a small volume that was 95% full](bug-2200-reserve-at-95-percent.md)
+- [Bug 2202: a user's call timed out at root's reserve](bug-2202-timeout-at-the-reserve.md)
+- [Bug 2203: overwriting a sparse file gave EDQUOT](bug-2203-overwrite-of-sparse-file.md)
+- [Bug 2207: files that left a new project at once stayed in the enclosing one's usage](bug-2207-emptied-new-project.md)
 - [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
 - [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
 - [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
 - [Bug 2233: the simulator rejected `ENOSPC` from a truncation on a full thin pool](bug-2233-checker-omits-usage-counters.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)
+- [Bug 2321: a freed file of a removed tree accepted a write](bug-2321-unreadable-removed-tree.md)

@@ -139,6 +139,40 @@ TEST_P(QuotaTest, RecountIsExactBesideWriters) {
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 400));
 }
 
+TEST_P(QuotaTest, RecountOutlastsATransientMediumError) {
+  MakeProjects({"p"});
+  WriteFile("p/file", MakeData(2));
+  const SectorNumber sector = GetId("p/file").GetAddress().sector;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  Heal();
+  EXPECT_EQ(ReadUsage("p"), std::pair(2, 1));
+}
+
+TEST_P(QuotaTest, DirectoryThatIsEmptiedAsItBecomesAProject) {
+  MakeProjects({"p"});
+  MakeDirectories({"p/d"});
+  WriteFile("p/d/file", MakeData(2));
+  const EntryName entry = GetEntry("p/d/file");
+  const SectorNumber file_sector = GetId("p/d/file").GetAddress().sector;
+  // The creation waits for its first count, which reads the file.
+  bool is_counting = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == file_sector && !std::exchange(is_counting, true);
+  });
+  const auto create = [&]() -> Task<> {
+    CHECK(co_await Projects(first_).CreateProject(root_, entry.directory));
+  };
+  process_.Spawn(create());
+  ASSERT_TRUE(world_.RunUntil([&] { return is_counting; }, kLeasePeriod));
+  ASSERT_OK(Run(second_.Unlink(root_, entry)));
+  Heal();
+  EXPECT_EQ(ReadUsage("p/d"), std::pair(0, 0));
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+}
+
 TEST_P(QuotaTest, TakeoverAndRejoinLoseNoChange) {
   MakeProjects({"p"});
   for (int round = 1; round <= 2; ++round) {
@@ -151,6 +185,38 @@ TEST_P(QuotaTest, TakeoverAndRejoinLoseNoChange) {
     Heal();
   }
   ExpectExactCounters();
+}
+
+TEST_P(QuotaTest, CallOfARevokedSessionKeepsTheStateOfItsSuccessor) {
+  MakeProjects({"p"});
+  SetQuota("p", 100'000, 0);
+  WriteFile("p/old", "");
+  const InodeId id = GetId("p/old");
+  const FileHandle handle = Run(first_.Open(root_, id, O_WRONLY)).value();
+  // The write waits in its admission, while the node loses its incarnation and rejoins.
+  bool revokes = true;
+  TakeBranchCounts();
+  bool is_read_stalled = true;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = is_read_stalled && command.sector == id.GetAddress().sector;
+    plan.is_refused = command.kind != Command::Kind::kRead && std::exchange(revokes, false);
+    plan.refusal_status = IoStatus::kReservationConflict;
+  });
+  std::optional<Status> write_status;
+  const auto append = [&]() -> Task<> { write_status = co_await Append(first_, handle, "x"); };
+  process_.Spawn(append());
+  world_.RunFor(3s);
+  WriteFile("p/new", "x");
+  EXPECT_EQ(TakeBranchCounts()["session.rejoin"], 1);
+  EXPECT_FALSE(write_status);
+  is_read_stalled = false;
+  lun_.ReleaseHeldCommands();
+  world_.RunFor(1s);
+  EXPECT_TRUE(write_status);
+  // A state that had been replaced would have to read the usage again.
+  EXPECT_EQ(TakeBranchCounts()["quota.usage_read"], 0);
+  Heal();
+  first_.Release(handle);
 }
 
 TEST_P(QuotaTest, NodeServesMoreProjectsThanItsJournalLists) {
@@ -241,6 +307,57 @@ TEST_P(QuotaTest, UnnamedFileMustFitAndKeepsItsDataAfterARefusedLink) {
   ASSERT_OK(Run(first_.Link(root_, file.attributes.id, GetEntry("p/file"))));
   first_.Release(file.handle);
   EXPECT_EQ(ReadUsage("p"), std::pair(6, 1));
+}
+
+TEST_P(QuotaTest, FullProjectAllowsOverwritesOfASparseFile) {
+  MakeProjects({"p"});
+  WriteFile("p/image", MakeData(4));
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/image"), {.size = 100 * kBlockSize})));
+  SetQuota("p", 4, 0);
+  MakeDirectories({"outside"});
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/image"), O_WRONLY)).value();
+  const Bytes data(2 * kBlockSize);
+  ASSERT_OK(Run(first_.Write(root_, handle, 0, data)));
+  ASSERT_OK(Run(first_.Write(root_, handle, 2 * kBlockSize, data)));
+  EXPECT_EQ(RunForErrno(first_.Write(root_, handle, 3 * kBlockSize, data)), EDQUOT);
+  ASSERT_OK(Run(first_.Sync(handle)));
+  first_.Release(handle);
+  EXPECT_EQ(ReadUsage("p"), std::pair(4, 1));
+}
+
+TEST_P(QuotaTest, FileThatIsDeletedBeforeItsFirstWriteMustFit) {
+  MakeProjects({"p"});
+  SetQuota("p", 8, 0);
+  WriteFile("p/file", "");
+  world_.RunFor(kLeasePeriod);
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0600, O_RDWR)).value();
+  RemoveFile("p/file");
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(6))));
+  EXPECT_EQ(RunForErrno(Append(first_, file.handle, MakeData(6))), EDQUOT);
+  first_.Release(file.handle);
+}
+
+TEST_P(QuotaTest, AllocationMustFit) {
+  MakeProjects({"p"});
+  SetQuota("p", 8, 0);
+  WriteFile("p/file", MakeData(4));
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  EXPECT_EQ(RunForErrno(first_.Allocate(root_, handle, {.size = 9 * kBlockSize})), EDQUOT);
+  ASSERT_OK(Run(first_.Allocate(root_, handle, {.size = 8 * kBlockSize})));
+  first_.Release(handle);
+}
+
+TEST_P(QuotaTest, NewProjectInheritsNoLinkedFileOfADeletedOne) {
+  MakeProjects({"old"});
+  WriteFile("old/file", MakeData(3));
+  ASSERT_OK(Run(first_.Link(root_, GetId("old/file"), GetEntry("old/link"))));
+  ASSERT_OK(Run(Projects(first_).DeleteProject(root_, GetId("old"))));
+  WaitForReclamation();
+  MakeProjects({"new"});
+  SetQuota("new", 4, 0);
+  WriteFile("new/file", MakeData(4));
+  ASSERT_OK(TryWriteFile(first_, "old/file", MakeData(10)));
+  EXPECT_EQ(ReadUsage("new"), std::pair(4, 1));
 }
 
 TEST_P(QuotaTest, DamagedCounterFailsNoCallAndShowsInTheCheck) {

@@ -9,4 +9,6 @@ timed out and was repeated for ever.
 **Fix.** On a full volume, the remover unlinks each file of a covered directory, which allocates nothing. A step that still needs a block fails at once. Taking
 the block from the volume reserve was rejected: a snapshot would retain it, and deleting that snapshot needs the reserve.
 
+The first version compared the optional `GetRemovedTree()` with an empty id, so every copy failed at once. Seeds 18, 185 and 368 of `FixedSeedTest` showed that.
+
 **Test.** `RemoveTreeTest.RetainedTreeDoesNotPostponeEnospc` and `RemoveTreeTest.FullVolumeGetsBackWhatNoSnapshotRetains`.

@@ -184,7 +184,7 @@ class CopyPlan {
       co_return false;
     }
     // The wait would include this removal's own frees, and so time out.
-    if (transaction_.GetRemovedTree() != InodeId() && !allocator.ExpectsSpace(copies_.size())) {
+    if (transaction_.GetRemovedTree() && !allocator.ExpectsSpace(copies_.size())) {
       co_return MakeError(ENOSPC);
     }
     // The copies of accepted writes must not fail.

@@ -32,6 +32,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Reads, streams and advisory locks from memory](cached-reads.md)
 - [Calls that time out](call-cancellation.md)
 - [Calls wait instead of failing with EAGAIN](calls-wait.md)
+- [The independent check of release 0.4.0](check-of-0.4.0.md)
 - [The order of the CI stages](ci-schedule.md)
 - [When a commit waits for others](commit-wait.md)
 - [Contents keys](contents-keys.md)
@@ -232,6 +233,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2204: fallocate and deleted files ignored the quota](bug-2204-growth-without-quota.md)
 - [Bug 2205: a deleted project's files got the quota of a new one](bug-2205-reused-project-id.md)
 - [Bug 2206: a transient medium error made a recount wrong](bug-2206-recount-beside-damage.md)
+- [Bug 2234: an unreadable copy fails changes of the live record](bug-2234-unreadable-copy-blocks-changes.md)
 
 ## Other bugs
 

@@ -9,4 +9,7 @@ timed out and was repeated for ever.
 **Fix.** On a full volume, the remover unlinks each file of a covered directory, which allocates nothing. A step that still needs a block fails at once. Taking
 the block from the volume reserve was rejected: a snapshot would retain it, and deleting that snapshot needs the reserve.
 
+**Open.** A node learns that the volume is full from heartbeats, so a step just after that moment still waits once. In one of about 20 runs on a full volume,
+`rmdir` of a directory that was empty in the snapshot gave `ENOSPC`; its cause is unknown.
+
 **Test.** `RemoveTreeTest.RetainedTreeDoesNotPostponeEnospc` and `RemoveTreeTest.FullVolumeGetsBackWhatNoSnapshotRetains`.

@@ -225,6 +225,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
 - [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
+- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
 - [Bug 2147: a transient medium error during remove-tree left an inconsistent directory](bug-2147-unreadable-inode-in-a-removed-tree.md)
 - [Bug 2175: an offline repair made the rest of a series unrestorable](bug-2175-repair-changes-the-base.md)
@@ -502,7 +503,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
 - [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)
 - [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
-- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2170: after a failed night, the manual chose a base that had no backup](bug-2170-base-of-failed-send.md)
 - [Bug 2171: a resumed receive reported success for files that had been removed](bug-2171-removal-during-unfinished-receive.md)
 - [Bug 2172: receive dropped Unicode tag characters from names](bug-2172-tag-characters-in-names.md)

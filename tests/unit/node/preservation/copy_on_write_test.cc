@@ -119,7 +119,9 @@ TEST_P(CopyOnWriteTest, MergedBucketsStayReadable) {
     RemoveFile("p/" + name);
   }
   WaitForReclamation();
-  EXPECT_GT(TakeBranchCounts()["trie.merge"], 0);
+  std::map<std::string, uint64_t> counts = TakeBranchCounts();
+  EXPECT_GT(counts["trie.merge"], 0);
+  EXPECT_GT(counts["snapshot.metadata_block_retained"], 0);
   WriteFiles("", 300);
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree);
   ASSERT_EQ(DeleteSnapshot("p", "s"), 0);

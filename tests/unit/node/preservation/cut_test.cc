@@ -2,6 +2,7 @@
 #include "base/coverage.h"
 #include "format/reserved_records.h"
 #include "support/project_fixture.h"
+#include "testing/simulator/volume_view.h"
 
 namespace diskbound {
 namespace {
@@ -99,6 +100,9 @@ TEST_P(CutTest, PeerFinishesTheCutOfAStalledCreator) {
   const Instant start = world_.Now();
   WriteFile("p/file", "new");
   EXPECT_LT(world_.Now() - start, 500ms);
+  const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+  const RecordAddress address = GetEpochAddresses(first_.GetSuperblock()).front();
+  EXPECT_FALSE(view.ReadRecord<EpochRecord>(address).value().is_sealing);
   Heal();
   ASSERT_OK(creation->value());
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));

@@ -219,7 +219,10 @@ TEST_P(RemoveTreeTest, OnlyTheSnapshotsOfItsProjectRetainATree) {
   ASSERT_EQ(RemoveTree("p/t"), 0);
   WaitForReclamation();
   CreateTree("q/t", 40);
+  // Overwrites the free blocks.
+  ASSERT_EQ(FillVolume("filler"), ENOSPC);
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s/t"), tree);
+  RemoveFile("filler");
   ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
   ExpectInodeCount(2 + 1 + tree.size());
 }

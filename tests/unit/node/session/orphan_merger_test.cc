@@ -1,5 +1,6 @@
 // Nodes take turns to free the small orphans of all queues, but never one that is open.
 #include "format/space_records.h"
+#include "node/api/projects.h"
 #include "support/scenario_support.h"
 
 namespace diskbound {
@@ -97,6 +98,24 @@ TEST_P(OrphanMergerTest, FilesThatAllNodesDeleteShareTheIntentOnTheirGroup) {
   EXPECT_EQ(CountReclaimed(orphans), orphans.size());
   EXPECT_EQ(cluster.CheckVolumeCopy().value().orphan_inode_count, 0);
   EXPECT_LE(group_intent_count, 3);
+}
+
+TEST_P(OrphanMergerTest, FilesOfASnapshotStay) {
+  std::vector<std::pair<EntryName, InodeId>> files(kNodeCount);
+  std::ranges::generate(files, [&] { return CreateClosedFile(); });
+  const auto& node = cluster.GetNode(0);
+  ASSERT_OK(world.Run(*node.process,
+                      Projects(*node.filesystem).CreateSnapshot({}, cluster.GetRoot(), {"s"})));
+  // Each node also has a later orphan, so it awaits a merge.
+  const std::vector<InodeId> later_orphans = UnlinkOneFilePerNode();
+  std::vector<InodeId> covered_orphans(kNodeCount);
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    Unlink(index, files[index].first);
+    covered_orphans[index] = files[index].second;
+  }
+  world.RunFor(lease_period);
+  EXPECT_EQ(CountReclaimed(later_orphans), later_orphans.size());
+  EXPECT_EQ(CountReclaimed(covered_orphans), 0);
 }
 
 // OrphanChecker fails this test if a merge takes an open file.

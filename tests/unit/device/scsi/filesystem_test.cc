@@ -143,9 +143,13 @@ TEST_F(ScsiFilesystemTest, ReservationDoesNotHideWriteProtection) {
   MountNode();
   Initiator& writer = Open(1);
   EXPECT_FALSE(writer.Run(IsWriteProtected(writer.process, writer.device)));
+  // Until the host registers, its writes get a reservation conflict.
+  const size_t key_count = target.ListKeys().size();
   MockHost& snapshot_host = target.AddHost(1);
-  snapshot_host.paths[0].intercept = [](const Request& request) {
-    return request.IsWrite() ? std::optional(MakeSense(0x7, 0x27, 0)) : std::nullopt;
+  snapshot_host.paths[0].intercept = [this, key_count](const Request& request) {
+    return request.IsWrite() && target.ListKeys().size() > key_count
+               ? std::optional(MakeSense(0x7, 0x27, 0))
+               : std::nullopt;
   };
   Initiator& reader = Open(snapshot_host);
   EXPECT_TRUE(reader.Run(IsWriteProtected(reader.process, reader.device)));

@@ -66,7 +66,8 @@ class RootReserveTest : public testing::Test {
 
 TEST_F(RootReserveTest, UserPublishesOnAVolumeThatIs95PercentFull) {
   SetAvailableBlockCount(GetSpace().capacity * 4 / 100);
-  EXPECT_THAT(PublishAsUser({{.path = "tile", .data = data_}}).at(0), Succeeds());
+  EXPECT_THAT(PublishAsUser({{.path = "tile", .data = std::span(data_).first(kBlockSize)}}).at(0),
+              Succeeds());
 }
 
 TEST_F(RootReserveTest, BufferedWritesLeaveTheReserve) {

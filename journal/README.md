@@ -225,6 +225,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
 - [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
+- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
 - [Bug 2147: a transient medium error during remove-tree left an inconsistent directory](bug-2147-unreadable-inode-in-a-removed-tree.md)
 - [Bug 2175: an offline repair made the rest of a series unrestorable](bug-2175-repair-changes-the-base.md)
@@ -502,7 +503,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
 - [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)
 - [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
-- [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2170: after a failed night, the manual chose a base that had no backup](bug-2170-base-of-failed-send.md)
 - [Bug 2171: a resumed receive reported success for files that had been removed](bug-2171-removal-during-unfinished-receive.md)
 - [Bug 2172: receive dropped Unicode tag characters from names](bug-2172-tag-characters-in-names.md)
@@ -517,6 +517,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2230: a dead waiter delayed its peers until its takeover](bug-2230-waiter-keeps-delegation.md)
 - [Bug 2231: the simulator rejected the loss of an append that no peer had read](bug-2231-checker-commits-unread-appends.md)
 - [Bug 2232: a follower's `FIONREAD` omitted bytes that it had just read](bug-2232-available-size-during-shrink.md)
+- [Bug 2233: the simulator rejected `ENOSPC` from a truncation on a full thin pool](bug-2233-checker-omits-usage-counters.md)
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)
 - [Bug 2321: a freed file of a removed tree accepted a write](bug-2321-unreadable-removed-tree.md)

@@ -499,6 +499,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [2042: ENOSPC took 23 s on 256 nodes, and simultaneous mounts collided](bug-2042-slow-enospc-and-mounts.md)
 - [Bug 2060: errors, locks and changes were invisible from other hosts](bug-2060-no-diagnosis.md)
 - [Bug 2101: three tests in virtual time depended on their seed](bug-2101-seed-dependent-tests.md)
+- [Bug 2120: tests and mutants that depended on one random schedule](bug-2120-tests-that-depended-on-a-schedule.md)
 - [Bug 2141: `locks` on a file of a snapshot reported damage](bug-2141-locks-of-a-snapshot.md)
 - [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
 - [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)

@@ -17,5 +17,7 @@ a queue, close to its threshold of 1.5 ms. At the lab's 3.5 GB/s a part's transf
 
 **Result.** The unchanged test passes with the seeds 1 to 16; its first file ends after 1.76 to 1.93 s, of which 1.7 s are the minimum.
 If the LUN's latency later rises for good, the bound has no effect until the next mount.
+`lab_load --volume-gb 400000 --old-tiles unlink --cached-paths --warmup 3 --duration 6` prints the same figures with and without the bound: on modest with three seeds,
+on slow, and with 4,000 MB/s offered.
 
 **Test.** `AdmissionLoadTest.OneNodeFillsASlowLunAfterASmallWrite`.

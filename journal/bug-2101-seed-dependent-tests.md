@@ -1,6 +1,6 @@
 # Bug 2101: three tests in virtual time depended on their seed
 
-**Found by** merging: unrelated changes of timing made them fail. The fourth such test showed [bug 1904](bug-1904-window-on-slow-lun.md).
+**Found by** merging: unrelated changes of timing made them fail. `TurnsAreLongWhileSpaceIsShort` did too, but it showed [bug 1904](bug-1904-window-on-slow-lun.md).
 
 | test | what was wrong | replacement | its mutant fails with |
 | --- | --- | --- | --- |

@@ -10,7 +10,8 @@
 `StreamSchedulerTest.LongStreamYieldsAfterItsTurn` failed for 8 of 8 seeds, because its 80 writers no longer waited for 500 ms.
 `TurnsAreLongWhileSpaceIsShort` failed for 6 of 8 instead of 3 of 10: the only writer got 55 of 100 MiB/s with a constant backlog and no wait for space,
 which points to the congestion window. In `SlowAppenderKeepsTheLockFromItsOpenToItsWrite`, a write took 37 round trips instead of under 20.
-The design may be innocent, and only have changed these tests' random numbers. That must be shown before it returns.
+It had only changed their random numbers ([bug 2101](bug-2101-seed-dependent-tests.md), [bug 1904](bug-1904-window-on-slow-lun.md)). The branch `wip/streams` restores it;
+it has yet to pass all tests on a merge with the release.
 
 | option | verdict |
 | --- | --- |

@@ -521,3 +521,4 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2260: peers overtake a slow appender until its write times out](bug-2260-slow-appender-is-overtaken.md)
 - [Bug 2320: a node with projects could crash after a rejoin](bug-2320-quota-state-of-a-revoked-session.md)
 - [Bug 2321: a freed file of a removed tree accepted a write](bug-2321-unreadable-removed-tree.md)
+- [Bug 2340: a cut skipped a node whose slot was unreadable](bug-2340-cut-skips-unreadable-slot.md)

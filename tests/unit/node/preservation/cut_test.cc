@@ -1,6 +1,7 @@
 // The cut between two epochs. `second_` creates the snapshots.
 #include "base/coverage.h"
 #include "format/reserved_records.h"
+#include "format/slot_area.h"
 #include "support/project_fixture.h"
 
 namespace diskbound {
@@ -130,6 +131,78 @@ TEST_P(CutTest, BackupOfTheEpochRecordKeepsSnapshotsIntact) {
   WriteFile("p/file", "new");
   EXPECT_EQ(RunForErrno(CreateSnapshot("later")), EIO);
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+// Bug 2340.
+class UnreadableSlotCutTest : public CutTest {
+ protected:
+  ~UnreadableSlotCutTest() override { process_.Crash(); }
+
+  static void RefuseSector(const LunCommand& command, CommandPlan& plan, SectorNumber sector) {
+    if (sector >= command.sector && sector < command.sector + command.data.size() / kSectorSize) {
+      plan.is_refused = true;
+      plan.refused_sector_offset = sector - command.sector;
+    }
+  }
+  [[nodiscard]] SectorNumber GetBackupSector(SlotIndex slot) const {
+    return GetSlotBackupAddress(first_.GetSuperblock(), slot).sector;
+  }
+  void MountWithoutBackup(Filesystem& node, SlotIndex slot) {
+    lun_.SetInterceptor([=, this](const LunCommand& command, CommandPlan& plan) {
+      if (command.kind == Command::Kind::kCompareAndWrite) {
+        RefuseSector(command, plan, GetBackupSector(slot));
+      }
+    });
+    ASSERT_OK(Run(node.Mount()));
+    Heal();
+  }
+  // The creator cannot read `slot`, nor its backup in the first `refusal_count` reads of the cut.
+  bool TryCreateSnapshot(const std::string& name, SlotIndex slot, size_t refusal_count = 0) {
+    bool is_cutting = false;
+    lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+      is_cutting |=
+          command.sector == GetEpochSector(1) && command.kind == Command::Kind::kCompareAndWrite;
+      if (is_cutting && command.initiator == "second" && command.kind == Command::Kind::kRead) {
+        RefuseSector(command, plan, Superblock::GetSlotAddress(slot).sector);
+        if (command.sector == GetBackupSector(slot) && refusal_count > 0) {
+          --refusal_count;
+          plan.is_refused = true;
+        }
+      }
+    });
+    const bool is_created = Run(CreateSnapshot(name)).has_value();
+    Heal();
+    return is_created;
+  }
+
+  SimulatedDevice third_device_{lun_, process_, "third"};
+  Filesystem third_{process_, third_device_, process_, "third"};
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, UnreadableSlotCutTest, testing::Values(false),
+                         GetFencingModeName);
+
+TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupIsBrieflyUnreadable) {
+  for (size_t refusal_count = 0; refusal_count < 5; ++refusal_count) {
+    const std::string name = std::to_string(refusal_count);
+    WriteFile("p/file", "old");
+    ASSERT_TRUE(TryCreateSnapshot(name, SlotIndex(0), refusal_count));
+    WriteFile("p/file", "new");
+    EXPECT_EQ(ReadSnapshotTree("p/.snapshots/" + name), (Tree{{"file", "old"}})) << name;
+  }
+}
+
+TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupNamesItsPredecessor) {
+  ASSERT_OK(Run(first_.Unmount()));
+  MountWithoutBackup(first_, SlotIndex(0));
+  ASSERT_TRUE(TryCreateSnapshot("s", SlotIndex(0)));
+  WriteFile("p/file", "new");
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+TEST_P(UnreadableSlotCutTest, SlotWithoutABackupCancelsTheCutUnlessItIsUnused) {
+  EXPECT_TRUE(TryCreateSnapshot("unused", SlotIndex(2)));
+  MountWithoutBackup(third_, SlotIndex(2));
+  EXPECT_FALSE(TryCreateSnapshot("used", SlotIndex(2)));
 }
 
 }  // namespace

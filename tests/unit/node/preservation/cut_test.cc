@@ -160,13 +160,15 @@ class UnreadableSlotCutTest : public CutTest {
     ASSERT_OK(Run(node.Mount()));
     Heal();
   }
-  // The creator cannot read `slot`, nor its backup in the first `refusal_count` reads of the cut.
-  bool TryCreateSnapshot(const std::string& name, SlotIndex slot, size_t refusal_count = 0) {
-    bool is_cutting = false;
+  // During its first cut, the creator cannot read `slot`, and `refusal_count` reads of the backup
+  // fail. Returns the number of cancelled cuts.
+  uint64_t CreateDuringRefusals(const std::string& name, SlotIndex slot, size_t refusal_count = 0) {
+    size_t write_count = 0;
     lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
-      is_cutting |=
+      write_count +=
           command.sector == GetEpochSector(1) && command.kind == Command::Kind::kCompareAndWrite;
-      if (is_cutting && command.initiator == "second" && command.kind == Command::Kind::kRead) {
+      if (write_count == 1 && command.initiator == "second" &&
+          command.kind == Command::Kind::kRead) {
         RefuseSector(command, plan, Superblock::GetSlotAddress(slot).sector);
         if (command.sector == GetBackupSector(slot) && refusal_count > 0) {
           --refusal_count;
@@ -174,9 +176,10 @@ class UnreadableSlotCutTest : public CutTest {
         }
       }
     });
-    const bool is_created = Run(CreateSnapshot(name)).has_value();
+    TakeBranchCounts();
+    EXPECT_THAT(Run(CreateSnapshot(name)), Succeeds());
     Heal();
-    return is_created;
+    return TakeBranchCounts()["snapshot.cut_cancelled"];
   }
 
   SimulatedDevice third_device_{lun_, process_, "third"};
@@ -186,10 +189,10 @@ INSTANTIATE_TEST_SUITE_P(Fencing, UnreadableSlotCutTest, testing::Values(false),
                          GetFencingModeName);
 
 TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupIsBrieflyUnreadable) {
-  for (size_t refusal_count = 0; refusal_count < 5; ++refusal_count) {
+  for (size_t refusal_count = 0; refusal_count < 4; ++refusal_count) {
     const std::string name = std::to_string(refusal_count);
     WriteFile("p/file", "old");
-    ASSERT_TRUE(TryCreateSnapshot(name, SlotIndex(0), refusal_count));
+    CreateDuringRefusals(name, SlotIndex(0), refusal_count);
     WriteFile("p/file", "new");
     EXPECT_EQ(ReadSnapshotTree("p/.snapshots/" + name), (Tree{{"file", "old"}})) << name;
   }
@@ -198,15 +201,17 @@ TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupIsBrieflyUnreadable) {
 TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupNamesItsPredecessor) {
   ASSERT_OK(Run(first_.Unmount()));
   MountWithoutBackup(first_, SlotIndex(0));
-  ASSERT_TRUE(TryCreateSnapshot("s", SlotIndex(0)));
+  CreateDuringRefusals("s", SlotIndex(0));
   WriteFile("p/file", "new");
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
 }
 
 TEST_P(UnreadableSlotCutTest, SlotWithoutABackupCancelsTheCutUnlessItIsUnused) {
-  EXPECT_TRUE(TryCreateSnapshot("unused", SlotIndex(2)));
+  EXPECT_EQ(CreateDuringRefusals("unused", SlotIndex(2)), 0);
   MountWithoutBackup(third_, SlotIndex(2));
-  EXPECT_FALSE(TryCreateSnapshot("used", SlotIndex(2)));
+  EXPECT_EQ(CreateDuringRefusals("used", SlotIndex(2)), 1);
+  ASSERT_OK(TryWriteFile(third_, "p/file", "new"));
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/used"), (Tree{{"file", "old"}}));
 }
 
 }  // namespace

@@ -214,6 +214,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1441: a crash during a size query marks a synced file](bug-1441-mark-after-size-query.md)
 - [Bug 1501: a passed descriptor escaped a lost lock](bug-1501-passed-descriptors.md)
 - [Bug 1502: a loop device wrote for the holder of a lost lock](bug-1502-loop-device-under-lost-lock.md)
+- [Bug 1507: the root, the volume record and their copies shared 64 KiB](bug-1507-copies-share-a-strip.md)
 - [Bug 1523: a line in a log that 64 nodes have open took 263 compare-and-writes](bug-1523-shared-log-costs-caws.md)
 - [Bug 1526: a dead reader of 10,000 files stalled unrelated writers](bug-1526-dead-reader.md)
 - [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
@@ -221,11 +222,13 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1550: a listing of 10 million entries times out beside writers](bug-1550-large-listing.md)
 - [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
+- [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1871: `getcwd` kept failing after a rename](bug-1871-getcwd-after-raced-rename.md)
 - [Bugs 1901 and 1902: a follower's `FIONREAD` was negative, and its `statx` size meaningless](bug-1901-follower-sizes.md)
 - [Bug 2021: `chattr +i` and `+a` were refused](bug-2021-protection-flags.md)
 - [Bug 2061: three faults of mounting a write-protected snapshot](bug-2061-write-protected-snapshot-faults.md)
 - [Bug 2140: remove-tree deleted files below a read-only mount](bug-2140-remove-tree-below-a-mount.md)
+- [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
 - [Bug 2145: remove-tree wedged a full volume that had a snapshot](bug-2145-retained-tree-on-a-full-volume.md)
 - [Bug 2146: an offline repair can drop the intact version of a damaged file](bug-2146-repair-ignores-snapshots.md)
 - [Bug 2147: a transient medium error during remove-tree left an inconsistent directory](bug-2147-unreadable-inode-in-a-removed-tree.md)
@@ -454,7 +457,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [1504: the mount table said `relatime`](bug-1504-relatime.md)
 - [Bug 1505: three seconds of write protection lost accepted writes](bug-1505-write-protection-loses-writes.md)
 - [Bugs 1506 and 1525: eight journals shared a physical sector](bug-1506-journals-share-a-sector.md)
-- [Bug 1507: the root, the volume record and their copies shared 64 KiB](bug-1507-copies-share-a-strip.md)
 - [1508: a mistake in the options silently dropped `ro`](bug-1508-ignored-options.md)
 - [Bug 1509: a deferred error was not logged](bug-1509-deferred-error-is-not-logged.md)
 - [Bug 1510: nodes reported damage on a healthy LUN](bug-1510-false-damage-report.md)
@@ -490,7 +492,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1761: one sector's HARDWARE ERROR counted as an outage](bug-1761-hardware-error-of-one-sector.md)
 - [Bugs 1762 and 1763: a second mount under a running node's name](bug-1762-second-mount-takes-over-stopped-node.md)
 - [Bug 1811: a node's transactions kept each other from committing](bug-1811-own-transactions-livelock.md)
-- [Bug 1812: slow writers starved behind bulk streams](bug-1812-paced-writers-starve.md)
 - [Bug 1841: `SEEK_END` returned a size far beyond the file's](bug-1841-seek-returns-expired-size.md)
 - [Bug 1873: an `open` after a takeover gave `ESTALE`](bug-1873-open-after-takeover-is-stale.md)
 - [Bug 1904: one writer gets 60% of a slow LUN](bug-1904-window-on-slow-lun.md)
@@ -505,7 +506,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2141: `locks` on a file of a snapshot reported damage](bug-2141-locks-of-a-snapshot.md)
 - [Bug 2142: emptying lost+found destroyed files of a snapshot](bug-2142-lost-and-found-leaves-snapshots.md)
 - [Bug 2143: a snapshot listed a lost directory as empty](bug-2143-leaked-bucket-reads-as-empty.md)
-- [Bug 2144: schedules that exceed the catalog were accepted](bug-2144-schedules-exceed-the-catalog.md)
 - [Bug 2170: after a failed night, the manual chose a base that had no backup](bug-2170-base-of-failed-send.md)
 - [Bug 2171: a resumed receive reported success for files that had been removed](bug-2171-removal-during-unfinished-receive.md)
 - [Bug 2172: receive dropped Unicode tag characters from names](bug-2172-tag-characters-in-names.md)

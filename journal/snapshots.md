@@ -45,9 +45,3 @@ p99 is 16.1 to 16.8 ms.
 | the same, the next 40 s | | 4.64 (+3%) | 17.8 ms |
 
 2,650 seeds passed with snapshots in each. Not measured: a cut at full speed or beside a dead node, and more than 300 unlinks on a full volume.
-
-## Open
-
-The 17 mutants of `snapshots.toml` have not been run, and six of them name no test but the seeds. Three tests whose results depend on the random numbers
-fail with snapshots merged: `StreamSchedulerTest.LongStreamYieldsAfterItsTurn`, `StreamSchedulerTest.TurnsAreLongWhileSpaceIsShort` and
-`SharedFilesTest.SlowAppenderKeepsTheLockFromItsOpenToItsWrite`.

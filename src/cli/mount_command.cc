@@ -119,7 +119,8 @@ void DefineMount(CLI::App& application) {
           "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
           "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
           "lets the node answer from memory; default: off), "
-          "data_cache=SIZE (memory for file data; default: 128MiB), "
+          "call_counters=on|off (whether perf events let a path walk take one round trip; "
+          "default: on), data_cache=SIZE (memory for file data; default: 128MiB), "
           "allow_unsupported_host (mount a SCSI LUN although the host check fails)")
       ->type_name("LIST")
       ->allow_extra_args(false);

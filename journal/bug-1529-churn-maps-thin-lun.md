@@ -1,7 +1,5 @@
 # 1529: churn mapped the whole of a thin LUN
 
-**Open in part.** The reuse of freed regions described here was withdrawn ([thin-luns.md](thin-luns.md)); `trim` remains.
-
 **Found by** two independent model testers.
 
 **Symptom.** Four nodes wrote 48 GiB, used at most 6.3 GiB, and mapped 36.5 GiB. The lab's load would have mapped 400 TB in six days.
@@ -10,4 +8,4 @@
 
 **Fix.** See [thin LUNs](thin-luns.md).
 
-**Test.** `TrimTest.*` and `regression.1529.*` for `trim`.
+**Test.** `RegionReuseTest.*` for the reuse; `TrimTest.*` and `regression.1529.*` for `trim`.

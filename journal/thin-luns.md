@@ -6,11 +6,8 @@
 
 ## Reuse
 
-**Built in commits 60a03045 and e351e3e4, and withdrawn; only `trim` is in the product.** With it, three tests in virtual time failed.
-`StreamSchedulerTest.LongStreamYieldsAfterItsTurn` failed for 8 of 8 seeds, because its 80 writers no longer waited for 500 ms.
-`TurnsAreLongWhileSpaceIsShort` failed for 6 of 8 instead of 3 of 10: the only writer got 55 of 100 MiB/s with a constant backlog and no wait for space,
-which points to the congestion window. In `SlowAppenderKeepsTheLockFromItsOpenToItsWrite`, a write took 37 round trips instead of under 20.
-The design may be innocent, and only have changed these tests' random numbers. That must be shown before it returns.
+It was withdrawn once, because three tests in virtual time failed with it. It had only changed their random numbers
+([bug 2101](bug-2101-seed-dependent-tests.md), [bug 1904](bug-1904-window-on-slow-lun.md)).
 
 | option | verdict |
 | --- | --- |

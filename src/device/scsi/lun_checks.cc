@@ -118,7 +118,7 @@ Task<Result<ProbeCheck>> CheckProvisioning(PathSet& paths, LunProperties& proper
   }
   co_return ProbeCheck{
       "provisioning", Severity::kWarning,
-      fmt::format("the LUN is thin, so its pool needs room for its full size; {}",
+      fmt::format("the LUN is thin, so its pool needs room for 1.3 times the volume's peak use; {}",
                   properties.max_unmap_sector_count > 0
                       ? "`diskbound trim` returns free space to it"
                       : "it has no UNMAP that zeroes sectors, so `diskbound trim` cannot work")};

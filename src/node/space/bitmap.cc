@@ -38,22 +38,21 @@ Task<Status> FreeInRegion(TransactionRunner& runner, Transaction& transaction, u
   for (const uint64_t index : whole_groups) {
     masks.erase(index);
   }
-  const bool writes_region = !whole_groups.empty();
   bool may_be_marked_full = false;
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(masks, 64, [&](auto& pair) -> Task<Status> {
     const auto& [index, mask] = pair;
     CO_ASSIGN_OR_RETURN(const Group previous,
                         co_await FreeInGroupRecord(runner, transaction, index, mask));
     may_be_marked_full |= GetAvailableCount(index, previous) == 0;
-    // An empty group moves to the map only if that costs no further compare-and-write.
-    if (writes_region && previous.allocated == mask && IsMappedGroup(superblock, index)) {
+    // Refills look in the maps first, and would rather extend the preferred regions.
+    if (previous.allocated == mask && IsMappedGroup(superblock, index)) {
       CountBranch("allocator.empty_group_moved_to_map");
       transaction.Write(superblock.GetGroupAddress(index), Group{~BlockMask()});
       whole_groups.push_back(index);
     }
     co_return Status();
   }));
-  if (writes_region) {
+  if (!whole_groups.empty()) {
     co_return co_await FreeWholeGroups(superblock, transaction, whole_groups);
   }
   if (may_be_marked_full) {

@@ -28,11 +28,11 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::Find(uint64_t blo
   co_return TakeCandidates(block_count, max_group_count);
 }
 
-Task<Status> GroupSearch::ScanNextRegion() {
+Task<Status> GroupSearch::ScanNextRegion(uint64_t end_region) {
   if (regions_.empty()) {
     Volume& volume = runner_.GetVolume();
-    const uint64_t region =
-        volume.GetRuntime().GenerateRandom(volume.GetSuperblock().GetRegionCount(group_count_));
+    const uint64_t region = volume.GetRuntime().GenerateRandom(
+        std::min(end_region, volume.GetSuperblock().GetRegionCount(group_count_)));
     CO_RETURN_IF_ERROR(co_await ReadRegionSlice(region / kRegionsPerSlice, /*trusts_hints=*/true));
   }
   std::erase_if(regions_, [](const RegionEntry& region) {
@@ -75,9 +75,9 @@ Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindReusableGroup
 }
 
 Task<Result<std::vector<GroupSearch::Candidate>>> GroupSearch::FindPartialGroups(
-    uint64_t block_count, size_t max_group_count) {
+    uint64_t block_count, size_t max_group_count, uint64_t end_region) {
   if (candidates_.empty()) {
-    CO_RETURN_IF_ERROR(co_await ScanNextRegion());
+    CO_RETURN_IF_ERROR(co_await ScanNextRegion(end_region));
   }
   std::erase_if(candidates_, [](const Candidate& candidate) {
     return candidate.is_region_map || candidate.free_block_count < kBlocksPerGroup / 2;

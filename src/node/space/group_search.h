@@ -21,16 +21,19 @@ class GroupSearch {
   // `trusts_hints` that includes those marked as full.
   Task<Result<std::vector<Candidate>>> Find(uint64_t block_count, size_t max_group_count,
                                             bool trusts_hints);
-  // Like Find, for groups whose bitmaps are at least half free. Scans at most one region.
+  // Like Find, for groups whose bitmaps are at least half free. Scans at most one region, from a
+  // slice that starts below `end_region`.
   Task<Result<std::vector<Candidate>>> FindPartialGroups(uint64_t block_count,
-                                                         size_t max_group_count);
+                                                         size_t max_group_count,
+                                                         uint64_t end_region);
   // For a nearly full volume. Scans a few regions, and returns the groups that are worth refilling,
   // those with the most free blocks first. Each suits either large files or small ones.
   Task<Result<std::vector<Candidate>>> FindReusableGroups();
 
  private:
-  // Adds the candidates of the next initialized region. Queues a random slice if none is queued.
-  Task<Status> ScanNextRegion();
+  // Adds the candidates of the next initialized region. If none is queued, first queues a
+  // random slice that starts below `end_region`.
+  Task<Status> ScanNextRegion(uint64_t end_region = UINT64_MAX);
   std::vector<Candidate> TakeCandidates(uint64_t block_count, size_t max_group_count);
   Task<Status> FindCandidates(bool trusts_hints);
   // Queues the regions of one slice of the region table, in random order.

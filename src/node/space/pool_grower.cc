@@ -86,7 +86,7 @@ Task<Result<std::vector<GroupSearch::Candidate>>> PoolGrower::SelectPartialGroup
     }
     co_return co_await search_.FindPartialGroups(
         std::min(block_count, fragment_target - fragment_count),
-        std::min(kMaxSmallFileGroupCount, max_group_count));
+        std::min(kMaxSmallFileGroupCount, max_group_count), region_search_.GetEndRegion());
   }
   CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> groups,
                       co_await search_.FindReusableGroups());
@@ -127,7 +127,7 @@ Task<Result<bool>> PoolGrower::GrowFromRegionMaps(uint64_t block_count) {
         kBlocksPerGroup * std::min((missing_count + kBlocksPerGroup - 1) / kBlocksPerGroup,
                                    unused_count - candidates.size());
     CO_ASSIGN_OR_RETURN(const std::vector<GroupSearch::Candidate> regions,
-                        co_await region_search_.FindRegions(whole_count, monitor_.GetGroupCount()));
+                        co_await region_search_.FindRegions(whole_count));
     candidates.insert(candidates.end(), regions.begin(), regions.end());
     if (candidates.empty()) {
       break;

@@ -26,7 +26,7 @@ class PoolGrower {
         drain_(drain),
         request_commits_(std::move(request_commits)),
         search_(runner, damage, monitor.GetGroupCount()),
-        region_search_(runner, damage) {}
+        region_search_(runner, damage, monitor) {}
 
   // Takes one step toward the shortfall plus the target size. Returns false if no group has a free
   // block that the pool can hold, now or after this node's commits.

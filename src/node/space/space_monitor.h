@@ -18,6 +18,11 @@ class SpaceMonitor {
   }
   // As of the last heartbeat.
   [[nodiscard]] SpaceSummary GetSummary() const { return SummarizeTable(membership_.GetTable()); }
+  // How many regions from the first on allocation prefers: 8/7 of the occupied space, as of the
+  // last heartbeat. A thin LUN maps only what has been written, so this bounds the use of its pool.
+  [[nodiscard]] uint64_t GetPreferredRegionCount() const;
+  // The regions that the live nodes need so that their refills rarely conflict.
+  [[nodiscard]] uint64_t GetMinRegionCount() const;
   // Also updates the group count, in case the volume has grown.
   Task<Result<SpaceSummary>> ReadSummary();
 

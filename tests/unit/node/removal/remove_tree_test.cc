@@ -32,6 +32,29 @@ class RemoveTreeTest : public ProjectFixture {
       ChangeAttributes(path, {.uid = user_.uid});
     }
   }
+  // Appends to the file `path` until that fails, and returns the error code.
+  int FillVolume(const std::string& path) {
+    const OpenedFile file = Run(first_.Create(root_, GetEntry(path), 0644, O_WRONLY)).value();
+    int code = 0;
+    for (const size_t size : {size_t{1} << 20, kBlockSize}) {
+      do {
+        code = RunForErrno(first_.Write(root_, file.handle, std::nullopt, Bytes(size)));
+      } while (code == 0);
+    }
+    CHECK(Run(first_.Sync(file.handle)));
+    first_.Release(file.handle);
+    return code;
+  }
+  // Removes the tree `path` while the inode `id` is invalid, and then restores that.
+  void RemoveTreeDuringDamage(const std::string& path, InodeId id) {
+    world_.RunFor(kLeasePeriod);
+    Bytes image(kSectorSize);
+    lun_.GetStore().Read(id.GetAddress().sector, image);
+    lun_.GetStore().Write(id.GetAddress().sector, Bytes(kSectorSize));
+    CHECK(RemoveTree(path) == 0);
+    WaitForReclamation();
+    lun_.GetStore().Write(id.GetAddress().sector, image);
+  }
   void ExpectInodeCount(uint64_t count) {
     WaitForReclamation();
     const CheckReport report = CheckVolume();
@@ -91,6 +114,32 @@ TEST_P(RemoveTreeTest, FreedFilesAndBucketsRefuseChanges) {
   ExpectInodeCount(0);
 }
 
+// Bug 2321.
+TEST_P(RemoveTreeTest, FileOfAnUnreadableRemovedTreeRefusesChanges) {
+  CreateTree("t", 40);
+  const InodeId file = LookUpPath(second_, "t/0")->id;
+  const SectorNumber sector = GetId("t").GetAddress().sector;
+  ASSERT_EQ(RemoveTree("t"), 0);
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kRead && command.sector <= sector &&
+                      sector < command.sector + command.data.size() / kSectorSize;
+  });
+  EXPECT_EQ(RunForErrno(second_.Link(root_, file, MakeName("link"))), EIO);
+  EXPECT_EQ(RunForErrno(second_.SetAttributes(root_, file, {.size = 0})), EIO);
+  lun_.SetInterceptor(nullptr);
+  ExpectInodeCount(0);
+}
+
+TEST_P(RemoveTreeTest, DirectoryWithADamagedInodeIsRepairedAfterARemoval) {
+  CreateTree("t");
+  ASSERT_EQ(RemoveTree("t/a"), 0);
+  WaitForReclamation();
+  lun_.GetStore().Write(GetId("t").GetAddress().sector, Bytes(kSectorSize));
+  ASSERT_OK(Run(second_.RepairEntry(root_, MakeName("t"))));
+  ASSERT_OK(TryWriteFile(first_, "t/0", "new"));
+  ASSERT_OK(TryWriteFile(second_, "t/1", "new"));
+}
+
 TEST_P(RemoveTreeTest, UserNeedsThePermissionsOfOrdinaryCalls) {
   CreateUserTree();
   EXPECT_EQ(RemoveTree("home", user_), EACCES);
@@ -133,6 +182,26 @@ TEST_P(RemoveTreeTest, DamagedInodeDoesNotStopTheRemoval) {
   EXPECT_EQ(Run(second_.GetSpaceStatistics())->inode_count, 3);
 }
 
+TEST_P(RemoveTreeTest, RemovalWaitsForAnUnreadableSubdirectory) {
+  CreateTree("t");
+  RemoveTreeDuringDamage("t", GetId("t/a"));
+  // Only an empty lost+found is left.
+  ExpectInodeCount(1);
+}
+
+TEST_P(RemoveTreeTest, SnapshotKeepsAFileThatWasUnreadableDuringTheRemoval) {
+  MakeProjects({"p"});
+  const Tree tree = CreateTree("p/t");
+  TakeSnapshot("p", "s");
+  const InodeId file = GetId("p/t/0");
+  RemoveTreeDuringDamage("p/t", file);
+  const uint64_t retained_count = CheckVolume().orphan_inode_count;
+  RemoveFile(fmt::format("lost+found/damaged-{}", file.block));
+  WaitForReclamation();
+  EXPECT_EQ(CheckVolume().orphan_inode_count, retained_count + 1);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s/t"), tree);
+}
+
 TEST_P(RemoveTreeTest, ProjectsAreRefused) {
   CreateTree("t");
   MakeProjects({"t/a/p"});
@@ -157,15 +226,36 @@ TEST_P(RemoveTreeTest, OnlyTheSnapshotsOfItsProjectRetainATree) {
 
 TEST_P(RemoveTreeTest, WorksOnAFullVolume) {
   CreateTree("t", 100);
-  const OpenedFile file = Run(first_.Create(root_, MakeName("filler"), 0644, O_WRONLY)).value();
-  for (const size_t size : {size_t{1} << 20, kBlockSize}) {
-    while (Run(first_.Write(root_, file.handle, std::nullopt, Bytes(size)))) {
-    }
-  }
-  ASSERT_OK(Run(first_.Sync(file.handle)));
-  first_.Release(file.handle);
+  ASSERT_EQ(FillVolume("filler"), ENOSPC);
   ASSERT_EQ(RemoveTree("t"), 0);
   ExpectInodeCount(1);
+}
+
+TEST_P(RemoveTreeTest, RetainedTreeDoesNotPostponeEnospc) {
+  const Tree tree = CreateTree("t", 100);
+  ASSERT_OK(Run(first_.Link(root_, GetId("t/a/b/0"), MakeName("link"))));
+  TakeSnapshot("", "s");
+  ASSERT_EQ(FillVolume("filler"), ENOSPC);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  for (int count = 0; count < 5; ++count) {
+    world_.RunFor(kLeasePeriod);
+    EXPECT_EQ(FillVolume("filler"), ENOSPC);
+  }
+  EXPECT_EQ(ReadSnapshotTree(".snapshots/s/t"), tree);
+  ASSERT_EQ(DeleteSnapshot("", "s"), 0);
+  world_.RunFor(first_.GetSuperblock().GetTiming().damage_retry_delay);
+  ExpectInodeCount(2);
+}
+
+TEST_P(RemoveTreeTest, FullVolumeGetsBackWhatNoSnapshotRetains) {
+  const Tree tree = CreateTree("t", 100);
+  TakeSnapshot("", "s");
+  ASSERT_EQ(FillVolume("t/a/b/filler"), ENOSPC);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  ASSERT_OK(TryWriteFile(first_, "new", std::string(1 << 20, 'x')));
+  EXPECT_EQ(ReadSnapshotTree(".snapshots/s/t"), tree);
+  CheckVolume();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Damage of what snapshots own, on mounted nodes and in a repair.
 #include <fstream>
 
+#include "format/name_hash.h"
 #include "format/reserved_records.h"
 #include "format/version_records.h"
 #include "node/api/backups.h"
@@ -48,6 +49,40 @@ class SnapshotRepairTest : public ProjectFixture {
       ++address.sector;
     }
     return address;
+  }
+  Inode ReadOrphan(BlockNumber block) {
+    return DecodeBody<Inode>(GetView().ReadImage(GetFirstSector(block)).value().body).value();
+  }
+  // Returns the orphans in the lists of all snapshots.
+  std::vector<BlockNumber> ListRetainedBlocks() {
+    std::vector<BlockNumber> blocks;
+    const CatalogPage catalog = SnapshotChecker(lun_.GetStore(), GetView()).ReadCatalog();
+    for (const SnapshotEntry& snapshot : catalog.snapshots) {
+      for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+        BlockNumber block =
+            GetView().ReadRecord<RetentionHead>(snapshot.retention.GetAddress(index))->first_block;
+        while (block != kNoBlock) {
+          const RetentionLinks links = ReadOrphan(block).retention_links;
+          blocks.push_back(std::exchange(block, links.next_block));
+          std::ranges::transform(links.members, std::back_inserter(blocks), &InodeBlock::block);
+        }
+      }
+    }
+    return blocks;
+  }
+  // Creates "p/d/file" and the snapshot "t". Then splits the directory's bucket, and returns the
+  // file's new leaf, which the snapshot does not read.
+  SectorNumber CreateLeafAfterSnapshot() {
+    MakeDirectories({"p/d"});
+    WriteFile("p/d/file", "contents");
+    TakeSnapshot("p", "t");
+    for (const auto& [name, contents] : tree_) {
+      WriteFile("p/d/" + name, "");
+    }
+    WaitForReclamation();
+    const InteriorBucket interior =
+        GetView().ReadRecord<InteriorBucket>(GetId("p/d").GetAddress(kRootBucketIndex)).value();
+    return NameHash("file", first_.GetSuperblock().volume_key).GetChildAddress(interior, 0).sector;
   }
   void ZeroSectors(SectorNumber sector, size_t count = 1) {
     lun_.GetStore().Write(sector, Bytes(count * kSectorSize));
@@ -174,6 +209,56 @@ TEST_P(SnapshotRepairTest, LostBucketIsAnErrorAndNotEmpty) {
   RepairAndMount();
   EXPECT_EQ(RunForErrno(third_.ListDirectory(root_, LookUpPath(third_, "p/.snapshots/s")->id)),
             EIO);
+}
+
+TEST_P(SnapshotRepairTest, LeakedBucketIsAnErrorAndNotEmpty) {
+  ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+  MakeDirectories({"p/d"});
+  for (const auto& [name, contents] : tree_) {
+    MovePath("p/" + name, "p/d/" + name);
+  }
+  WaitForReclamation();
+  TakeSnapshot("p", "s");
+  ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
+  WaitForReclamation();
+  UnmountNodes();
+  // Garbage inodes own the directory's trie blocks.
+  for (const BlockNumber block : ListRetainedBlocks()) {
+    if (const Inode inode = ReadOrphan(block); inode.mode == 0 && !inode.is_copy) {
+      ZeroSectors(GetFirstSector(block));
+    }
+  }
+  RepairAndMount();
+  EXPECT_EQ(RunForErrno(third_.ListDirectory(root_, LookUpPath(third_, "p/.snapshots/s/d")->id)),
+            EIO);
+}
+
+TEST_P(SnapshotRepairTest, RemovalFromLostAndFoundKeepsTheSnapshot) {
+  const SectorNumber sector = CreateLeafAfterSnapshot();
+  const InodeId id = GetId("p/d/file");
+  UnmountNodes();
+  ZeroSectors(sector);
+  RepairAndMount();
+  const InodeId lost_and_found = LookUpPath(third_, "lost+found")->id;
+  const auto listing = Run(third_.ListDirectory(root_, lost_and_found)).value();
+  for (const DirectoryEntry& entry : listing->entries) {
+    ASSERT_OK(Run(third_.Unlink(root_, {lost_and_found, entry.name})));
+  }
+  WaitForReclamation();
+  EXPECT_THAT(ListRetainedBlocks(), testing::Contains(id.block));
+  EXPECT_EQ(ReadSnapshotTree(third_, "p/.snapshots/t/d"), (Tree{{"file", "contents"}}));
+}
+
+TEST_P(SnapshotRepairTest, RemovalOfARebuiltDirectoryKeepsTheSnapshot) {
+  const SectorNumber sector = CreateLeafAfterSnapshot();
+  const InodeId id = GetId("p/d/file");
+  // The rebuild moves the other leaves, with the file.
+  ZeroSectors(SectorNumber(sector.GetValue() ^ 1));
+  ASSERT_OK(Run(second_.RepairEntry(root_, GetEntry("p/d"))));
+  ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
+  WaitForReclamation();
+  EXPECT_THAT(ListRetainedBlocks(), testing::Contains(id.block));
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/t/d"), (Tree{{"file", "contents"}}));
 }
 
 TEST_P(SnapshotRepairTest, LostProjectRootKeepsTheOtherSnapshots) {

@@ -53,3 +53,15 @@ The mutants `late_unmap` and `unmap_in_pool` break the two halves of that rule.
 - It needs LBPRZ. Without that, an unmapped sector may return an earlier image, such as an inode from before its tombstone.
 - It does not answer FITRIM. `fstrim.timer` would then run on all hosts at once.
 - Nothing records what is unmapped, as in XFS. Regions that were never used are skipped, so a run covers about the peak use.
+
+## Checks of the restored preference
+
+`lab_load --volume-gb 400000 --old-tiles unlink --cached-paths --warmup 3 --duration 6`, without and with it:
+
+| load | p99, ms | CAWs per tile |
+| --- | --- | --- |
+| modest, seeds 1 to 3 | 24.4–26.0; 24.6–25.1 | 8.91–8.94; 9.00–9.01 |
+| slow | 105.6; 109.5 | 8.86; 9.02 |
+| modest, 4,000 MB/s offered | 61.7; 62.0, with a maximum of 198 instead of 97 | 8.54; 8.66 |
+
+These runs are too short to show a difference in the mapped space.

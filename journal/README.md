@@ -218,7 +218,6 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1523: a line in a log that 64 nodes have open took 263 compare-and-writes](bug-1523-shared-log-costs-caws.md)
 - [Bug 1526: a dead reader of 10,000 files stalled unrelated writers](bug-1526-dead-reader.md)
 - [Bug 1527: one slow node makes its peers' appends take a minute](bug-1527-slow-node-delays-appends.md)
-- [1529: churn mapped the whole of a thin LUN](bug-1529-churn-maps-thin-lun.md)
 - [1550: a listing of 10 million entries times out beside writers](bug-1550-large-listing.md)
 - [Bug 1550: the 187th node's `LOCK_SH` gave `ENOLCK`](bug-1550-shared-lock-holders.md)
 - [Bug 1702: a descriptor that an exited thread had opened escaped a lost lock](bug-1702-descriptor-of-exited-thread.md)
@@ -466,6 +465,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 1522: each handover of a write lock recalled all size keys](bug-1522-handover-recalls-size-keys.md)
 - [Bug 1524: identity checks doubled the round trips on SCSI](bug-1524-identity-checks-double-latency.md)
 - [1528: the service gave up on a late LUN](bug-1528-late-lun.md)
+- [1529: churn mapped the whole of a thin LUN](bug-1529-churn-maps-thin-lun.md)
 - [Bug 1530: four conda environments of 100 files took 145 s](bug-1530-slow-conda-environments.md)
 - [Bug 1541: a clone's mount reset the LUN once per node, or reported its name as in use](bug-1541-mounting-a-clone.md)
 - [Bug 1542: an added designator stopped all paths](bug-1542-added-designator-stops-paths.md)

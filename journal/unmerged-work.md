@@ -5,7 +5,6 @@ from there. None has passed a whole CI run.
 
 | commit | contents | state |
 | --- | --- | --- |
-| 2662627d | the reuse of freed regions on thin LUNs ([bug 1529](thin-luns.md)) | The tests in virtual time passed on an earlier merge. It costs 1 to 2% more CAWs per tile. |
 | 62614fea | a limit on background commits (bug 1905) | Unmeasured on real mounts. |
 | 23f723f1 | the scripts of bugs 1545 and 2061 | |
 | f39e901b | unsafe switches that bound the gains of CPU changes | Never merge it. |

@@ -139,6 +139,34 @@ TEST_P(QuotaTest, RecountIsExactBesideWriters) {
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 400));
 }
 
+// Bug 2360.
+TEST_P(QuotaTest, ConcurrentCreatesAfterARecountSurviveAnAbortedAttempt) {
+  MakeProjects({"p"});
+  WriteFile("p/a", "");
+  ASSERT_OK(TryWriteFile(second_, "p/b", ""));
+  TakeSnapshot("p", "s");
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  const InodeId directory = GetId("p");
+  // The first write aborts its attempt, and the delays reorder the commands of each round trip.
+  int command_count = 0;
+  bool has_refused = false;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.request_delay = ++command_count * 7 % 11 * 100us;
+    plan.is_refused = command.kind == Command::Kind::kWrite && !std::exchange(has_refused, true);
+  });
+  std::array<int, 160> codes{};
+  for (size_t index = 0; index < codes.size(); ++index) {
+    world_.RunFor(100us);
+    process_.Spawn(
+        CreateUntilError(first_, {directory, fmt::format("{}-", index)}, 1, codes.at(index)));
+  }
+  WaitForResults(codes);
+  Heal();
+  EXPECT_THAT(codes, testing::Each(-1));
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 162));
+  ExpectExactCounters();
+}
+
 TEST_P(QuotaTest, RecountOutlastsATransientMediumError) {
   MakeProjects({"p"});
   WriteFile("p/file", MakeData(2));

@@ -10,8 +10,9 @@
 
 namespace diskbound {
 
-// ThreadSanitizer makes a seed about 30 times slower (journal/ci-schedule.md).
-constexpr int kSeedTimeoutFactor = __has_feature(thread_sanitizer) ? 5 : 1;
+// The sanitizers make a seed 10 to 30 times slower (journal/ci-schedule.md).
+constexpr int kSeedTimeoutFactor =
+    __has_feature(address_sanitizer) || __has_feature(thread_sanitizer) ? 10 : 1;
 
 struct SeedRange {
   uint64_t first_seed = 0;

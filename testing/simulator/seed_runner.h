@@ -10,8 +10,12 @@
 
 namespace diskbound {
 
-// ThreadSanitizer makes a seed about 30 times slower (journal/ci-schedule.md).
-constexpr int kSeedTimeoutFactor = __has_feature(thread_sanitizer) ? 5 : 1;
+// The sanitizers make a seed 10 to 30 times slower (journal/ci-schedule.md).
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr int kSeedTimeoutFactor = 10;
+#else
+constexpr int kSeedTimeoutFactor = 1;
+#endif
 
 struct SeedRange {
   uint64_t first_seed = 0;

@@ -5,12 +5,16 @@
 namespace diskbound {
 namespace {
 
-// Under ThreadSanitizer, 50 seeds take nearly as long as the timeout of RunCommand.
 constexpr int kSeedsPerTest = 10;
 
 CommandOutput RunSeeds(int first_seed, int seed_count, int job_count) {
-  return RunDiskbound({"simulate", "--json", "--seed", std::to_string(first_seed), "--count",
-                       std::to_string(seed_count), "--jobs", std::to_string(job_count)});
+  // The command has its own timeout per seed, which exceeds that of RunDiskbound with a sanitizer.
+  const Result<CommandOutput> output =
+      RunCommand({DISKBOUND_BINARY, "simulate", "--json", "--seed", std::to_string(first_seed),
+                  "--count", std::to_string(seed_count), "--jobs", std::to_string(job_count)},
+                 std::chrono::minutes(28));
+  EXPECT_THAT(output, Succeeds());
+  return output.value_or(CommandOutput{.exit_code = -1});
 }
 
 using FixedSeedTest = testing::TestWithParam<int>;

@@ -11,8 +11,11 @@
 namespace diskbound {
 
 // The sanitizers make a seed 10 to 30 times slower (journal/ci-schedule.md).
-constexpr int kSeedTimeoutFactor =
-    __has_feature(address_sanitizer) || __has_feature(thread_sanitizer) ? 10 : 1;
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr int kSeedTimeoutFactor = 10;
+#else
+constexpr int kSeedTimeoutFactor = 1;
+#endif
 
 struct SeedRange {
   uint64_t first_seed = 0;

@@ -52,3 +52,22 @@ Single runs of `lab_load` at 10f9a6c8, with 64 nodes and `--scene-mb 65.02 --rea
 | The lab's load on 2 TB at 95%, a node killed each minute, 10 minutes (commit d68a5096) | `--kill-period 60 --threads 6 --scene-threads 4`, on the image of `--fill 95 --aged 4 --aging-mb 6000` | In each 30 s: 556 tiles/s, at least 2,998 MB/s, and a p99 under 30 ms. |
 
 `lab_load` cannot pause a node, and only 4% of that 2 TB volume is aged.
+
+## The release's figures
+
+[The manual](../docs/manual/performance.md) has the figures. They come from several machines of one type, and these commits: d9386162 for the main job, d8260737 for the commands,
+checks, backup and 256 mounts, and c67e931a for the other loads. All precede the reuse of freed regions. Snapshots and quotas cost the main job nothing that three runs can show.
+
+| missed target | result | bottleneck and roofline |
+| --- | --- | --- |
+| `target`: p99 under 100 ms | 116 to 175 ms | The machine's CPU is 2% idle. Virtual time gives 73 ms. At 5.1 CAWs per tile, the LUN allows 3,900 tiles/s, so the link's 4,900 need fewer CAWs too. |
+| `peak`: 13,000 tiles/s | 10,620 to 11,562 | The CPU is 6% idle, and over two thirds of the time is in the kernel. The CAW rate allows 13,300, and the client library reaches its own such limit. |
+| `flash`: 20,000 tiles/s; 37,000 with read leases | 12,322 to 13,688; 9,248 to 11,357 on another machine | The CPU. Read leases save no command of a publish: both take 14 reads. |
+| 1,500 tiles/s on `limited` | 1,424 to 1,472 in 30 s, including the start | Virtual time uses 98 to 100% of the command rate at this load, so a backlog from the start hardly drains. |
+| a log beside a follower at 90% of its rate | 72 to 98%; ingest 76 to 98% | Not profiled. Ingest kept 92 to 98% in the two runs on a quiet host. |
+| one stream at 2.5 GB/s | 1.5 to 1.7 written, 0.6 to 0.7 read | See [real-programs.md](real-programs.md#missed-targets). |
+| `remove-tree` frees 50,000 files/s | 4,000 | The grace periods and the paced release of [tree-removal.md](tree-removal.md). It uses 2% of the CAW rate. Its p99 rose by 0 to 39% in two runs, and sixfold in the third, in which the host withheld the most CPU time. |
+| `send` 10,000 and `receive` 5,000 tiles/s | 6,400 to 8,000; 4,400 to 5,400 | Not profiled. The link would allow about 100,000, and the CAW rate about 15,000 in. |
+
+One run of `crowded` fell to 1.93 GB/s with 19% of steal time; the other two kept 2.9 GB/s. A limit of the benchmark's own run time ended `bench/scan` before its
+10,000 directories had a result.

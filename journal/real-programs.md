@@ -81,7 +81,7 @@ by three per turn in a shared log or counter. They replace CAWs of key lists and
 
 ## Missed targets
 
-[The manual](../docs/manual/performance.md#programs-on-modest) has the times, from 71f2cd3d. Their geometric mean is 1.7 times faster than 0.3.2, against a target of 5, and 2.0 times the
+[The manual](../docs/manual/performance.md#programs-on-modest) has later times. At 71f2cd3d, their geometric mean is 1.7 times faster than 0.3.2, against a target of 5, and 2.0 times the
 floor. No design without a clock can meet that target: the floor itself is only 3.4 times faster. Of the writers, only conda is 5 times faster (6.9). unzip gains 3.5,
 Zarr 3.1, git clone 2.8, `tar -x` 1.9, rsync 1.8, `cp -a` 1.6 and `rm` 1.4. Two results are unexplained: read leases slow rsync, conda and `rm` by 40%, and ENVI, Shapefile and
 rasterio send fewer commands than in 0.3.2 but are about 4% slower, on a busier machine. ACLs have doubled the calls of `ls -l`, which now asks for each file's.

@@ -237,6 +237,7 @@ describes the project at the time of its writing; [the internals](../docs/intern
 - [Bug 2205: a deleted project's files got the quota of a new one](bug-2205-reused-project-id.md)
 - [Bug 2206: a transient medium error made a recount wrong](bug-2206-recount-beside-damage.md)
 - [Bug 2234: an unreadable copy fails changes of the live record](bug-2234-unreadable-copy-blocks-changes.md)
+- [Bug 2322: a read returned a peer's append without that peer's earlier store](bug-2322-read-orders-store-after-write.md)
 - [Bug 2360: concurrent changes aborted each other forever after a recount](bug-2360-livelock-at-the-usage-mark.md)
 
 ## Other bugs

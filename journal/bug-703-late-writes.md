@@ -9,7 +9,7 @@ On the mock target, a lost answer to PREEMPT AND ABORT freed the locks without a
 Such a recoverer now waits a command timeout for the preempting node, and then sends LOGICAL UNIT RESET. No other command
 ends the commands of a host whose key is gone. A change of the slot selects one sender. A host needs no reset for a key that
 it has replaced itself. The tests are `ScsiFilesystemTest.LocksOutlastAnInterruptedPreemptionUntilOneLunReset` and
-`UnmountWithoutADrainResetsNoLun`. `test_preemption_waits_for_a_write_inside_the_target` shows that LIO's reset waits for
+`UnmountWithoutADrainResetsNoLun`. `test_reset_waits_for_a_preempted_write_inside_the_target` shows that LIO's reset waits for
 the write.
 
 **Cost.** After an interrupted preemption the victim's locks last 15 s longer, and the reset aborts every host's commands

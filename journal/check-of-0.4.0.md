@@ -59,3 +59,16 @@ The checker's reports were all documented behaviour:
 | On the full volume, an `unlink` left its directory's times, and 6 snapshots could not be created | Both are in the manual's page on snapshots. | The checker is unchanged. |
 
 As a control, one call of a valid history was falsified at a time. The checker rejected 131 of 137, including 8 of 8 stale snapshots. The other 6 were not examined; an earlier result can be legal again.
+
+## On the last product sources
+
+These ran on commit 935f9984, unless stated.
+
+| check | result |
+| --- | --- |
+| Two more histories: 408,863 calls and 75 faults | No loss. One read broke the order of a concurrent store and append: [bug 2322](bug-2322-read-orders-store-after-write.md), which is open. |
+| 6,000 new seeds | Two gave an error that the checker does not explain, and none a wrong answer. 8005078 has `EIO` from a truncation beside an unreadable sector. 8001626 has `ETIMEDOUT` from an `open` beside stalled and paused peers. Neither was diagnosed. |
+| Over 40,000 new seeds on earlier commits | They found bugs 2147, 2206, 2207, 2231 to 2234, 2320, 2321 and 2360. The goal of 100,000 on the last sources was not reached. |
+| Five fuzzers for 10 minutes each, on an earlier commit with all features | No finding |
+| `check_old_release.py` with release 0.3.2 | All six scenarios passed. |
+| `bench/command_costs` against 0.3.2 | None of the 21 patterns takes more round trips or CAWs. |

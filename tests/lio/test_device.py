@@ -272,7 +272,8 @@ class DeviceTest(LioFixture):
             sg_persist --out --clear --param-rk=1 {disk}""")
         self.assertEqual(self.list_keys(), [])
 
-    def test_preemption_waits_for_a_write_inside_the_target(self) -> None:
+    def start_preemption_of_stalled_write(self) -> list[DeviceShell]:
+        """Returns the shells of the victim, the winner and a third host."""
         victim, winner, third_host = self.open_shells()
         self.stall_backing_store()
         victim.send_request("write 24 1")
@@ -286,16 +287,31 @@ class DeviceTest(LioFixture):
         time.sleep(1)
         winner.send_request("preempt 1")
         wait_until(lambda: 1 not in self.list_keys(), "the victim's key is removed")
+        return [victim, winner, third_host]
+
+    def test_preemption_waits_for_a_write_inside_the_target(self) -> None:
+        victim, winner, _ = self.start_preemption_of_stalled_write()
+        time.sleep(1)
+        self.assertFalse(winner.has_reply())
+        self.target.set_backing_store_stalled(is_stalled=False)
+        self.assertEqual(winner.wait_for_reply(), "ok")
+        self.assertEqual(winner.run_request("write 24 2"), "ok")
+        self.assertEqual(victim.wait_for_reply(), "unknown")
+        self.assertEqual(winner.run_request("read 24"), "2")
+
+    def test_reset_waits_for_a_preempted_write_inside_the_target(self) -> None:
+        victim, winner, third_host = self.start_preemption_of_stalled_write()
         third_host.send_request("reset")
         time.sleep(1)
         self.assertFalse(winner.has_reply())
         self.assertFalse(third_host.has_reply())
         self.target.set_backing_store_stalled(is_stalled=False)
         self.assertEqual(third_host.wait_for_reply(), "ok")
-        self.assertEqual(winner.wait_for_reply(), "ok")
-        self.assertEqual(winner.run_request("write 24 2"), "ok")
+        self.assertEqual(third_host.run_request("write 24 3"), "ok")
+        # The reset aborts every running command, so it races with the preemption's answer.
+        self.assertIn(winner.wait_for_reply(), ("ok", "ETIMEDOUT"))
         self.assertEqual(victim.wait_for_reply(), "unknown")
-        self.assertEqual(winner.run_request("read 24"), "2")
+        self.assertEqual(third_host.run_request("read 24"), "3")
 
     def test_timed_out_write_is_unknown_and_blocks_drain(self) -> None:
         shell = self.open_shell(self.nodes[0], 1, timeout="3s")

@@ -309,9 +309,13 @@ class DeviceTest(LioFixture):
         self.assertEqual(third_host.wait_for_reply(), "ok")
         self.assertEqual(third_host.run_request("write 24 3"), "ok")
         # The reset aborts every running command, so it races with the preemption's answer.
-        self.assertIn(winner.wait_for_reply(), ("ok", "ETIMEDOUT"))
+        preemption_reply = winner.wait_for_reply()
+        self.assertIn(preemption_reply, ("ok", "ETIMEDOUT"))
         self.assertEqual(victim.wait_for_reply(), "unknown")
         self.assertEqual(third_host.run_request("read 24"), "3")
+        if preemption_reply == "ok":
+            self.assertEqual(winner.run_request("write 24 4"), "ok")
+            self.assertEqual(winner.run_request("read 24"), "4")
 
     def test_timed_out_write_is_unknown_and_blocks_drain(self) -> None:
         shell = self.open_shell(self.nodes[0], 1, timeout="3s")

@@ -71,4 +71,4 @@ These ran on commit 935f9984, unless stated.
 | Over 40,000 new seeds on earlier commits | They found bugs 2147, 2206, 2207, 2231 to 2234, 2320, 2321 and 2360. The goal of 100,000 on the last sources was not reached. |
 | Five fuzzers for 10 minutes each, on an earlier commit with all features | No finding |
 | `check_old_release.py` with release 0.3.2 | All six scenarios passed. |
-| `bench/command_costs` against 0.3.2 | None of the 21 patterns takes more round trips or CAWs. |
+| `bench/command_costs` against 0.3.2 | None of the 20 patterns takes more round trips or CAWs. |

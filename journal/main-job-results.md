@@ -55,14 +55,15 @@ Single runs of `lab_load` at 10f9a6c8, with 64 nodes and `--scene-mb 65.02 --rea
 
 ## The release's figures
 
-[The manual](../docs/manual/performance.md) has the figures. They come from several machines of one type, and these commits: d9386162 on machine A and c6c19a26 on B for the main job, d8260737 for the commands,
-checks, backup and 256 mounts, and c67e931a for the other loads. All precede the reuse of freed regions. A snapshot and a quota cost the peak nothing that three runs can show.
-In the quietest run on B, 0.3.2 peaked 6% under its median on A, and c6c19a26 10% under d9386162's, so a small cost of the fixes between them is not excluded.
+[The manual](../docs/manual/performance.md) has the figures. They come from several machines of one type, and these commits: 935f9984 for `lab`, `target` and `peak` on A, d9386162 for the rest on A, c6c19a26 on B, d8260737 for the commands,
+checks, backup and 256 mounts, and c67e931a for the other loads. All but the first precede the reuse of freed regions. A snapshot and a quota cost the peak nothing that three runs can show.
+B's lower figures come from the machine: in alternating runs on a quiet one, d9386162 peaked at 11,179 to 11,678 tiles/s and 935f9984 at 11,073 to 11,575, and `target`'s p99
+fell from 111 to 139 ms to 98 to 110. Alternating with 0.3.2, d9386162 had 10,620 to 11,562 tiles/s, and 116 to 175 ms.
 
 | missed target | result | bottleneck and roofline |
 | --- | --- | --- |
-| `target`: p99 under 100 ms | 116 to 175 ms on A; 0.7 to 15 s on B | The machine's CPU is 2% idle. Virtual time gives 73 ms. At 5.1 CAWs per tile, the LUN allows 3,900 tiles/s, so the link's 4,900 need fewer CAWs too. |
-| `peak`: 13,000 tiles/s | 10,620 to 11,562 on A | The CPU is 6% idle, and over two thirds of the time is in the kernel. The CAW rate allows 13,300, and the client library reaches its own such limit. |
+| `target`: p99 under 100 ms | 98, 104 and 110 ms on A; 0.7 to 15 s on B | The machine's CPU is 2% idle. Virtual time gives 73 ms. At 5.4 CAWs per tile, the LUN allows 3,700 tiles/s, so the link's 4,900 need fewer CAWs too. |
+| `peak`: 13,000 tiles/s | 11,073 to 11,575 on A | The CPU is 6% idle, and over two thirds of the time is in the kernel. The CAW rate allows 13,300, and the client library reaches its own such limit. |
 | `flash`: 20,000 tiles/s; 37,000 with read leases | 12,322 to 13,688 on A; no more with read leases on B | The CPU. Read leases save no command of a publish: both take 14 reads. |
 | 20 times the better peer's publish rate | 6.4 times GFS2 at c6c19a26; 0.2.0 had 12 | The guests' emulated CPU is 95% busy. A publish takes 48 ms of it, against 26 in 0.2.0, and 20 times GFS2 needs 16. The guests were not profiled. |
 | 1,500 tiles/s on `limited` | 1,424 to 1,472 in 30 s, including the start | Virtual time uses 98 to 100% of the command rate at this load, so a backlog from the start hardly drains. |

@@ -50,3 +50,13 @@ The mutants `late_unmap` and `unmap_in_pool` break the two halves of that rule.
 - It needs LBPRZ. Without that, an unmapped sector may return an earlier image, such as an inode from before its tombstone.
 - It does not answer FITRIM. `fstrim.timer` would then run on all hosts at once.
 - Nothing records what is unmapped, as in XFS. Regions that were never used are skipped, so a run covers about the peak use.
+
+## Three tests in virtual time that fail with the preference
+
+| test | finding |
+| --- | --- |
+| `StreamSchedulerTest.LongStreamYieldsAfterItsTurn` | It expects a write to wait over 500 ms. Over six seeds the longest wait is 517 to 624 ms if all regions are preferred, and 326 to 496 ms otherwise; the writers finish after 1.5 to 1.7 s in both cases. In seed 1 that wait coincides with two refills of 357 and 214 ms, so the bound seems to measure refills and not turns. The test needs a scenario in which the scheduler causes the wait. |
+| `StreamSchedulerTest.TurnsAreLongWhileSpaceIsShort` | Its volume has no region maps, so extensions only added reads; such volumes now prefer all regions. It then passed on one commit and failed on a later one, with 2.2 s against 2 s, so it also depends on the random numbers. |
+| `SharedFilesTest.SlowAppenderKeepsTheLockFromItsOpenToItsWrite` | It fails too if all regions are preferred, with 39 and 26 round trips on two commits. Its cause was not found. |
+
+None of the three has been changed.

@@ -17,6 +17,11 @@ uint64_t SpaceMonitor::GetMinRegionCount() const {
 
 uint64_t SpaceMonitor::GetPreferredRegionCount() const {
   const Superblock& superblock = runner_.GetSuperblock();
+  // Smaller regions have too few whole groups for a refill, so a search would only add reads.
+  constexpr uint32_t kMinPreferredRegionSize = 16;
+  if (superblock.groups_per_region < kMinPreferredRegionSize) {
+    return superblock.GetRegionCount(group_count_);
+  }
   const SpaceSummary summary = GetSummary();
   const uint64_t occupied_count =
       GetCapacity() - std::min(GetCapacity(), summary.free_block_count) + summary.pool_block_count;

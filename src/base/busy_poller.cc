@@ -37,7 +37,8 @@ void BusyPoller::WaitForEvent(Duration timeout, absl::FunctionRef<bool()> poll,
   // Other threads have used the rest of a longer iteration.
   constexpr Duration kMaxIterationTime = std::chrono::microseconds(10);
   const Instant start = ReadSteadyClock();
-  if (!is_enabled_ || !policy_.ShouldPoll(start)) {
+  static const bool off = getenv("NO_POLL");
+  if (off || !is_enabled_ || !policy_.ShouldPoll(start)) {
     block();
     policy_.RecordWait(start, ReadSteadyClock() - start);
     return;
@@ -50,7 +51,8 @@ void BusyPoller::WaitForEvent(Duration timeout, absl::FunctionRef<bool()> poll,
       block();
       return;
     }
-    std::this_thread::yield();
+    static const Duration spin = std::chrono::microseconds(getenv("X_SPIN") ? atoi(getenv("X_SPIN")) : 0);
+    if (now - start >= spin) std::this_thread::yield();
     iteration_time = ReadSteadyClock() - now;
     poll_time += std::min(iteration_time, kMaxIterationTime);
   }

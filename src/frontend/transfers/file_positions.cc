@@ -38,6 +38,8 @@ void FilePositions::ForgetTransfer(const Transfer& transfer) {
 }
 
 Task<> FilePositions::ForgetIfSynchronous(Transfer transfer) {
+  static const bool skip = getenv("X_NOFORGET");
+  if (skip) co_return;
   if (histories_.Find(GetKey(transfer)) != nullptr &&
       (co_await inspector_.FindOrigin(transfer)).kind == TransferOrigin::Kind::kSynchronous) {
     ForgetTransfer(transfer);

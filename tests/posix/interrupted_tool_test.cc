@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "posix/posix_fixture.h"
+#include "support/program_paths.h"
 
 namespace diskbound {
 namespace {
@@ -18,7 +19,7 @@ TEST_P(InterruptedToolTest, HeldWriteOfMkfsNeverReachesTheNextVolume) {
       RunDiskbound({"fault", device, "--hold", "--kind=write", "--sectors=0-0", "--count=1"}),
       ExitsWith(0));
   Result<Process> process =
-      Process::Spawn({.arguments = {DISKBOUND_BINARY, "mkfs", device, "--force"}});
+      Process::Spawn({.arguments = {kDiskboundPath, "mkfs", device, "--force"}});
   ASSERT_THAT(process, Succeeds());
   ASSERT_TRUE(WaitUntil([&] {
     return !nlohmann::json::parse(RunDiskbound({"fault", device, "--json"}).standard_output)["held"]

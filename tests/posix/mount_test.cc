@@ -12,6 +12,7 @@
 #include "base/process_status.h"
 #include "posix/helper_process_id.h"
 #include "posix/posix_fixture.h"
+#include "support/program_paths.h"
 #include "testing/local_cluster/fuse_mount.h"
 
 namespace diskbound {
@@ -36,7 +37,7 @@ class MountTest : public ShortLeaseFixture {
   Process MountInForeground(const std::string& options = "rw",
                             const std::string& node_name = "extra") {
     Result<Process> process = Process::Spawn(
-        {.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(), GetExtraMountPoint(),
+        {.arguments = {kDiskboundPath, "mount", GetCluster().GetDevice(), GetExtraMountPoint(),
                        "--node-name", node_name, "--foreground", "-o", options},
          .error_path = GetDirectory() / "log" / "extra.log"});
     CHECK(process.has_value());
@@ -61,7 +62,7 @@ TEST_F(MountTest, BackgroundMountIsReadyWhenTheCommandReturns) {
 
   // The name is free again, although the first process may still be leaving.
   Result<Process> process =
-      Process::Spawn({.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(),
+      Process::Spawn({.arguments = {kDiskboundPath, "mount", GetCluster().GetDevice(),
                                     GetExtraMountPoint(), "--foreground"}});
   ASSERT_THAT(process, Succeeds());
   EXPECT_TRUE(WaitUntil([&] { return IsMounted(GetExtraMountPoint()) || !process->IsRunning(); }));
@@ -73,7 +74,7 @@ class SimultaneousMountTest : public BothFencingModesFixture {
  protected:
   Process StartMount(const std::string& mount_point, const std::string& node_name) {
     MakeDirectory(mount_point);
-    return Process::Spawn({.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(),
+    return Process::Spawn({.arguments = {kDiskboundPath, "mount", GetCluster().GetDevice(),
                                          mount_point, "--node-name", node_name, "--foreground"},
                            .error_path = mount_point + ".log"})
         .value();
@@ -200,7 +201,7 @@ TEST_F(MountTest, SigtermAfterALazyUnmountKeepsALaterMount) {
 TEST_F(MountTest, HelperProcessStartsBeforeTheDeviceIsUsed) {
   ASSERT_THAT(GetCluster().Pause(ClusterMember::ForDiskServer()), Succeeds());
   Result<Process> process =
-      Process::Spawn({.arguments = {DISKBOUND_BINARY, "mount", GetCluster().GetDevice(),
+      Process::Spawn({.arguments = {kDiskboundPath, "mount", GetCluster().GetDevice(),
                                     GetExtraMountPoint(), "--foreground"},
                       .error_path = GetDirectory() / "log" / "extra.log"});
   ASSERT_THAT(process, Succeeds());

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "posix/posix_fixture.h"
+#include "support/program_paths.h"
 
 namespace diskbound {
 namespace {
@@ -166,7 +167,7 @@ class VolumeOwnerTest : public PermissionsTest {
 TEST_F(VolumeOwnerTest, RootDirectoryBelongsToTheUserOfMkfs) {
   ASSERT_THAT(GetCluster().StopNodes(), Succeeds());
   const Result<CommandOutput> output =
-      RunCommand({"setpriv", "--reuid=2002", "--regid=2003", "--clear-groups", DISKBOUND_BINARY,
+      RunCommand({"setpriv", "--reuid=2002", "--regid=2003", "--clear-groups", kDiskboundPath,
                   "mkfs", GetCluster().GetDevice(), "--force", "--slots=4"});
   ASSERT_THAT(output, Succeeds());
   ASSERT_THAT(*output, ExitsWith(0));

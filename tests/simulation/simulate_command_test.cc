@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "support/program_paths.h"
 #include "support/run_diskbound.h"
 
 namespace diskbound {
@@ -10,7 +11,7 @@ constexpr int kSeedsPerTest = 10;
 CommandOutput RunSeeds(int first_seed, int seed_count, int job_count) {
   // The command has its own timeout per seed, which exceeds that of RunDiskbound with a sanitizer.
   const Result<CommandOutput> output =
-      RunCommand({DISKBOUND_BINARY, "simulate", "--json", "--seed", std::to_string(first_seed),
+      RunCommand({kDiskboundPath, "simulate", "--json", "--seed", std::to_string(first_seed),
                   "--count", std::to_string(seed_count), "--jobs", std::to_string(job_count)},
                  std::chrono::minutes(28));
   EXPECT_THAT(output, Succeeds());

@@ -1,6 +1,7 @@
 #include "support/cluster_fixture.h"
 
 #include "base/text_file.h"
+#include "support/program_paths.h"
 
 namespace diskbound {
 namespace {
@@ -15,7 +16,7 @@ void ExpectCleanStop(const Result<std::vector<std::string>>& problems) {
 void ClusterFixture::StartCluster(ClusterOptions options) {
   options.directory = GetDirectory();
   const char* const binary = std::getenv("DISKBOUND_BINARY");
-  options.binary = binary != nullptr ? binary : DISKBOUND_BINARY;
+  options.binary = binary != nullptr ? binary : kDiskboundPath;
   options.mount_arguments.insert(options.mount_arguments.begin(), {"-o", "read_leases=on"});
   Result<LocalCluster> cluster = LocalCluster::Start(std::move(options));
   ASSERT_THAT(cluster, Succeeds());

@@ -1,9 +1,11 @@
 #include "support/run_diskbound.h"
 
+#include "support/program_paths.h"
+
 namespace diskbound {
 
 CommandOutput RunDiskbound(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), DISKBOUND_BINARY);
+  arguments.insert(arguments.begin(), kDiskboundPath);
   const Result<CommandOutput> output = RunCommand(arguments);
   EXPECT_THAT(output, Succeeds());
   return output.value_or(CommandOutput{.exit_code = -1});

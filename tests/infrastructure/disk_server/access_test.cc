@@ -4,6 +4,7 @@
 #include <future>
 
 #include "infrastructure/disk_server/server_fixture.h"
+#include "support/program_paths.h"
 #include "testing/disk_server/peer_user.h"
 
 namespace diskbound {
@@ -65,7 +66,7 @@ TEST_P(DiskAccessTest, ServerThatRunsAsTheOverflowUserRefusesUnmappedUsers) {
     exec 4<"$0"
     setpriv --reuid "$2" /proc/self/fd/4 fault "$location")";
   const CommandOutput output =
-      GetValue(RunCommand({"bash", "-c", kScript, DISKBOUND_BINARY, options_.listen_address,
+      GetValue(RunCommand({"bash", "-c", kScript, kDiskboundPath, options_.listen_address,
                            std::to_string(kOtherUser)}));
   EXPECT_EQ(output.exit_code, 1);
   EXPECT_THAT(output.standard_error, testing::HasSubstr("outside the server's namespace"));
@@ -74,7 +75,7 @@ TEST_P(DiskAccessTest, ServerThatRunsAsTheOverflowUserRefusesUnmappedUsers) {
 TEST_P(DiskAccessTest, WithoutTokenAdmitsItsOwnUserAndRoot) {
   // The build directory may be inaccessible to the server's user.
   const std::filesystem::path binary = directory_.GetPath() / "diskbound";
-  std::filesystem::copy_file(DISKBOUND_BINARY, binary);
+  std::filesystem::copy_file(kDiskboundPath, binary);
   for (const auto& path : {directory_.GetPath(), binary}) {
     ASSERT_EQ(chown(path.c_str(), kOtherUser, 0), 0);
   }

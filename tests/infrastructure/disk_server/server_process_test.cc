@@ -2,6 +2,7 @@
 
 #include "base/text_file.h"
 #include "infrastructure/disk_server/server_fixture.h"
+#include "support/program_paths.h"
 #include "testing/disk_server/lun.h"
 
 namespace diskbound {
@@ -24,9 +25,9 @@ class DiskServerProcessTest : public ServerFixture {
     const std::filesystem::path output_path = directory_.GetPath() / "output";
     std::filesystem::remove(output_path);
     process_ = GetValue(Process::Spawn(
-        {.arguments = {DISKBOUND_BINARY, "disk-server", "--listen", options_.listen_address,
-                       "--size", "400T", "--data-directory", directory_.GetPath() / "data",
-                       "--reservations", "--trace", options_.trace_path},
+        {.arguments = {kDiskboundPath, "disk-server", "--listen", options_.listen_address, "--size",
+                       "400T", "--data-directory", directory_.GetPath() / "data", "--reservations",
+                       "--trace", options_.trace_path},
          .output_path = output_path}));
     WaitUntil(
         [&] { return ReadTextFile(output_path) == fmt::format("listening on {}\n", location_); });

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "support/program_paths.h"
 #include "support/run_bench.h"
 #include "support/temporary_directory.h"
 #include "testing/local_cluster/fuse_mount.h"
@@ -20,7 +21,7 @@ using testing::HasSubstr;
 class WorkloadsTest : public testing::Test {
  protected:
   void SetUp() override {
-    std::vector<std::string> arguments = {CEILING_BINARY, "100M"};
+    std::vector<std::string> arguments = {kCeilingFilesystemPath, "100M"};
     for (const char* name : {"0", "1", "2"}) {
       mounts_.push_back(directory_.GetPath() / name);
       fs::create_directory(mounts_.back());

@@ -6,6 +6,7 @@
 
 #include "infrastructure/disk_server/server_fixture.h"
 #include "support/memory_device.h"
+#include "support/program_paths.h"
 #include "support/run_diskbound.h"
 
 namespace diskbound {
@@ -55,7 +56,7 @@ TEST(ProbeTest, DetectsAComparisonWithAConstantResult) {
 }
 
 TEST(ProbeTest, RejectsAPathThatIsNoBlockDevice) {
-  const CommandOutput output = RunDiskbound({"probe", DISKBOUND_BINARY});
+  const CommandOutput output = RunDiskbound({"probe", kDiskboundPath});
   EXPECT_THAT(output, ExitsWith(1));
   EXPECT_THAT(output.standard_error, HasSubstr("is not a block device"));
 }

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
+#include "support/program_paths.h"
 #include "support/run_diskbound.h"
 #include "support/temporary_directory.h"
 #include "testing/disk_server/disk_server.h"
@@ -118,7 +119,7 @@ TEST_F(OperatorCommandsTest, FailsIfTheReportCannotBeWritten) {
   ASSERT_THAT(sample.CopyTo(server->GetLocation()), Succeeds());
   for (const auto& [command, exit_code] : {std::pair{"status", 1}, {"fsck", 8}, {"scrub", 8}}) {
     const std::vector<std::string> command_line = {
-        "sh", "-c", R"("$@" >/dev/full)", "sh", DISKBOUND_BINARY, command, server->GetLocation()};
+        "sh", "-c", R"("$@" >/dev/full)", "sh", kDiskboundPath, command, server->GetLocation()};
     const CommandOutput output = RunCommand(command_line, std::chrono::minutes(5)).value();
     EXPECT_THAT(output, ExitsWith(exit_code));
     EXPECT_THAT(output.standard_error, HasSubstr("No space left on device"));

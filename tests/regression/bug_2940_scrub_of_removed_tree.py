@@ -44,19 +44,14 @@ def check_scrub_ignores_removed_tree(cluster):
     else:
         run_diskbound(cluster, "remove-tree", f"{creator}/tree")
     wait_until(
-        lambda: count_used_inodes(creator) <= used_inode_count - FILE_COUNT,
-        "the tree is freed",
+        lambda: count_used_inodes(creator) <= used_inode_count - FILE_COUNT, "the tree is freed"
     )
-    wait_until(
-        lambda: cluster.get_json("status")["orphan_count"] == 0, "the data is freed"
-    )
+    wait_until(lambda: cluster.get_json("status")["orphan_count"] == 0, "the data is freed")
     run_diskbound(cluster, "trim", creator)
     os.kill(scrub, signal.SIGCONT)
 
     exit_code = cluster.wait_for_exit(scrub)
-    findings = [
-        line for line in cluster.read_log("scrub").splitlines() if "/tree" in line
-    ]
+    findings = [line for line in cluster.read_log("scrub").splitlines() if "/tree" in line]
     expect_equal(exit_code, 0, f"the exit code of scrub ({''.join(findings[:1])})")
 
 

@@ -15,6 +15,24 @@ Status ReadPartWithVisitor(const PartReader& part, const Visitor& visit, const a
   return visit_status ? AddPathToError(part.GetPath(), status) : visit_status;
 }
 
+// Returns a visitor that omits the directories with which a part continues the previous one.
+PartReader::MemberVisitor SkipRepeatedDirectories(PartReader::MemberVisitor visit) {
+  return [visit = std::move(visit), last_path = std::optional<std::string>(),
+          last_directory = std::string()](Member member, PaxReader& reader) mutable -> Status {
+    const bool is_directory = member.GetType() == S_IFDIR;
+    if (last_path && is_directory && IsWithinDirectory(last_directory, member.path)) {
+      return {};
+    }
+    if (last_path && (ConvertPathToKey(member.path) <= ConvertPathToKey(*last_path) ||
+                      !IsWithinDirectory(last_directory, GetParentPath(member.path)))) {
+      return MakeError(EBADMSG, "its member {} is out of order", QuoteText("." + member.path));
+    }
+    last_path = member.path;
+    last_directory = is_directory ? member.path : GetParentPath(member.path);
+    return visit(std::move(member), reader);
+  };
+}
+
 }  // namespace
 
 Status BackupArchives::AddPart(std::unique_ptr<PartReader> part) {
@@ -79,17 +97,25 @@ uint64_t BackupArchives::GetSize() const {
   return size;
 }
 
-Status BackupArchives::Verify(const std::function<void(uint64_t)>& count_bytes) {
+Status BackupArchives::Verify(const std::function<void(uint64_t)>& count_bytes,
+                              const std::function<Status(const Member&)>& visit_member,
+                              const OperationVisitor& visit_operation) {
   bool has_root = false;
-  const auto visit_member = [&](Member member, PaxReader& reader) {
+  PlanHasher hasher;
+  const auto read_member = SkipRepeatedDirectories([&](Member member, PaxReader& reader) -> Status {
+    hasher.AddMember(member.path, member.hard_link_source);
+    RETURN_IF_ERROR(visit_member ? visit_member(member) : Status());
     if (!std::exchange(has_root, true)) {
       root_ = std::move(member);
     }
     return reader.ReadData([](uint64_t /*offset*/, std::string_view /*data*/) { return Status(); });
-  };
-  OperationDecoder decoder([](const TreeOperation& /*operation*/) { return Status(); });
+  });
+  OperationDecoder decoder([&](const TreeOperation& operation) {
+    hasher.AddOperation(operation);
+    return visit_operation ? visit_operation(operation) : Status();
+  });
   for (const auto& part : parts_) {
-    const Status contents = part->VisitMembers(visit_member, count_bytes).and_then([&] {
+    const Status contents = part->VisitMembers(read_member, count_bytes).and_then([&] {
       return part->VisitOperationBytes(std::bind_front(&OperationDecoder::AddBytes, &decoder));
     });
     // Damage is the likeliest cause of invalid contents.
@@ -99,13 +125,20 @@ Status BackupArchives::Verify(const std::function<void(uint64_t)>& count_bytes) 
       return MakeError(EBADMSG, "{}: it has no member", QuoteText(part->GetPath()));
     }
   }
-  return AddPathToError(parts_.back()->GetPath(), decoder.CheckComplete());
+  RETURN_IF_ERROR(AddPathToError(parts_.back()->GetPath(), decoder.CheckComplete()));
+  if (const uint64_t expected = GetIdentity().plan_hash;
+      expected != 0 && hasher.GetHash() != expected) {
+    return MakeError(EBADMSG, "{}: the backup's names differ from those that send has listed",
+                     QuoteText(parts_.front()->GetPath()));
+  }
+  return {};
 }
 
 Status BackupArchives::VisitMembers(const PartReader::MemberVisitor& visit,
                                     const std::function<void(uint64_t)>& count_bytes) {
+  const PartReader::MemberVisitor visit_once = SkipRepeatedDirectories(visit);
   for (const auto& part : parts_) {
-    RETURN_IF_ERROR(ReadPartWithVisitor(*part, visit, [&](const auto& visit_member) {
+    RETURN_IF_ERROR(ReadPartWithVisitor(*part, visit_once, [&](const auto& visit_member) {
       return part->VisitMembers(visit_member, count_bytes);
     }));
   }

@@ -19,11 +19,14 @@ class BackupArchives {
   [[nodiscard]] uint64_t GetSize() const;
 
   // Reads everything, and checks the checksums, the members and the operations. `count_bytes`
-  // receives the progress. The remaining calls require its success.
-  Status Verify(const std::function<void(uint64_t)>& count_bytes);
+  // receives the progress, and the visitors what has been read, before it is known to be intact.
+  // The remaining calls require its success.
+  Status Verify(const std::function<void(uint64_t)>& count_bytes,
+                const std::function<Status(const Member&)>& visit_member = nullptr,
+                const OperationVisitor& visit_operation = nullptr);
 
   [[nodiscard]] const Member& GetRoot() const { return root_; }
-  // Each part starts with the root, and repeats the directories that it continues.
+  // Omits the directories that a part repeats, so every split of a backup gives the same members.
   Status VisitMembers(const PartReader::MemberVisitor& visit,
                       const std::function<void(uint64_t)>& count_bytes);
   Status VisitOperations(const OperationVisitor& visit);

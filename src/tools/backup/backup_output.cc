@@ -1,7 +1,6 @@
 #include "tools/backup/backup_output.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -29,13 +28,13 @@ tl::unexpected<Error> MakeOccupiedOutputError(const std::string& path) {
 }  // namespace
 
 BackupOutput::~BackupOutput() {
-  if (state_.Get() >= 0 && !part_) {
+  if (state_.Get() >= 0 && (IsComplete() || (!part_ && !has_checkpoint_))) {
     unlink((prefix_ + ".state").c_str());
   }
 }
 
-std::string BackupOutput::GetPartPath() const {
-  return fmt::format("{}.{:06}.tar", prefix_, trailer_.part_number);
+std::string BackupOutput::GetPartPath(uint64_t number) const {
+  return fmt::format("{}.{:06}.tar", prefix_, number);
 }
 
 uint64_t BackupOutput::GetFreeSize() const {
@@ -49,75 +48,73 @@ void BackupOutput::AdvanceToNextPart(uint64_t size) {
   ++trailer_.part_number;
 }
 
-Status BackupOutput::Open(const BackupIdentity& backup) {
-  const std::filesystem::path prefix(prefix_);
-  std::error_code error;
-  const std::filesystem::file_status status = std::filesystem::status(prefix, error);
-  if (!prefix.has_filename() || prefix == "-" || is_directory(status) || is_other(status)) {
-    return MakeError(EINVAL,
-                     "--output {} is a directory, device or stream; expected the start of a "
-                     "file's name, such as DIRECTORY/NAME",
-                     QuoteText(prefix_));
+Status BackupOutput::CheckExistingParts(
+    const std::function<bool(const BackupIdentity&)>& is_own) const {
+  for (const uint64_t number : existing_numbers_) {
+    const std::string path = GetPartPath(number);
+    RETURN_IF_ERROR(directory_.OpenExistingFile(path, O_RDONLY));
+    const auto part = PartReader::Open(path);
+    if (!part) {
+      return MakeError(part.error().code, "{}: {}; choose another --output, or remove it",
+                       QuoteText(path), part.error().ToString());
+    }
+    if (!is_own((*part)->GetTrailer().backup)) {
+      return MakeOccupiedOutputError(path);
+    }
   }
-  const std::string directory = prefix.has_parent_path() ? prefix.parent_path() : ".";
-  ASSIGN_OR_RETURN(directory_,
-                   AddPathToError(directory, OpenDescriptor(AT_FDCWD, directory,
-                                                            O_RDONLY | O_DIRECTORY, "open it")));
+  return {};
+}
+
+Status BackupOutput::Open(const BackupIdentity& backup) {
+  ASSIGN_OR_RETURN(directory_, OutputDirectory::Open(prefix_));
+  ASSIGN_OR_RETURN(OwnedDescriptor state, directory_.OpenAndLockFile(prefix_ + ".state"));
+  ASSIGN_OR_RETURN(const struct stat state_status, state.ReadStatus());
+  ASSIGN_OR_RETURN(existing_numbers_, directory_.ListPartNumbers(".tar"));
+  state_ = std::move(state);
+  has_checkpoint_ = state_status.st_size > 0;
+  return CheckExistingParts([&](const BackupIdentity& found) {
+    return found.snapshot == backup.snapshot && found.base == backup.base;
+  });
+}
+
+Result<bool> BackupOutput::KeepExistingPart(const BackupCallbacks& callbacks) {
+  if (!std::ranges::binary_search(existing_numbers_, trailer_.part_number)) {
+    return false;
+  }
+  const std::string path = GetPartPath();
+  callbacks.report_progress("verifying " + QuoteText(path));
+  ASSIGN_OR_RETURN(const OwnedDescriptor file, directory_.OpenExistingFile(path, O_RDONLY));
+  RETURN_IF_ERROR(AddPathToError(path, CheckCall(fsync(file.Get()), "sync it")));
+  // The page cache could hide damage.
+  posix_fadvise(file.Get(), 0, 0, POSIX_FADV_DONTNEED);
+  ASSIGN_OR_RETURN(const auto part, AddPathToError(path, PartReader::Open(file.GetPath())));
+  const Trailer& found = part->GetTrailer();
+  if (found.backup != trailer_.backup || found.part_number != trailer_.part_number ||
+      found.previous_checksum != trailer_.previous_checksum) {
+    return false;
+  }
+  if (const Status status = part->VerifyChecksum(); !status) {
+    callbacks.report_notice(fmt::format("{}: {}; writing it and the later parts again",
+                                        QuoteText(path), status.error().ToString()));
+    return false;
+  }
+  trailer_ = found;
+  AdvanceToNextPart(part->GetSize());
+  return true;
+}
+
+Result<BackupPosition> BackupOutput::Resume(const BackupIdentity& backup,
+                                            const BackupCallbacks& callbacks) {
+  RETURN_IF_ERROR(CheckExistingParts([&](const BackupIdentity& found) { return found == backup; }));
+  trailer_.backup = backup;
   while (!IsComplete()) {
-    const auto part = PartReader::Open(GetPartPath());
-    if (HasErrorCode(part, ENOENT)) {
+    ASSIGN_OR_RETURN(const bool is_kept, KeepExistingPart(callbacks));
+    if (!is_kept) {
+      RETURN_IF_ERROR(OpenPart(/*resumes=*/true));
       break;
     }
-    if (!part) {
-      return MakePathError(GetPartPath(), part.error());
-    }
-    const Trailer& found = (*part)->GetTrailer();
-    if (found.backup.snapshot != backup.snapshot || found.backup.base != backup.base ||
-        found.part_number != trailer_.part_number ||
-        found.previous_checksum != trailer_.previous_checksum) {
-      return MakeOccupiedOutputError(GetPartPath());
-    }
-    trailer_ = found;
-    AdvanceToNextPart((*part)->GetSize());
-  }
-  const std::string path = prefix_ + ".state";
-  ASSIGN_OR_RETURN(
-      OwnedDescriptor state,
-      AddPathToError(path, OpenDescriptor(AT_FDCWD, path, O_RDWR | O_CREAT | O_NOFOLLOW,
-                                          "create it", S_IRUSR | S_IWUSR)));
-  if (flock(state.Get(), LOCK_EX | LOCK_NB) < 0) {
-    return errno == EWOULDBLOCK ? MakeError(EBUSY, "another send writes to {}", QuoteText(prefix_))
-                                : MakeSystemError("cannot lock", QuoteText(path));
-  }
-  state_ = std::move(state);
-  return {};
-}
-
-Result<BackupPosition> BackupOutput::Resume(const BackupIdentity& backup) {
-  if (!paths_.empty() && trailer_.backup != backup) {
-    return MakeOccupiedOutputError(paths_.back());
-  }
-  trailer_.backup = backup;
-  if (!IsComplete()) {
-    RETURN_IF_ERROR(OpenPart());
-    RETURN_IF_ERROR(AddPathToError(GetPartialPath(), LoadState()));
   }
   return trailer_.end_position;
-}
-
-Status BackupOutput::OpenPart() {
-  if (trailer_.part_number > kMaxPartNumber) {
-    return MakeError(EFBIG, "the backup needs over {} parts; raise --split-size", kMaxPartNumber);
-  }
-  // It has files that others may not read.
-  ASSIGN_OR_RETURN(
-      OwnedDescriptor file,
-      AddPathToError(GetPartialPath(),
-                     OpenDescriptor(AT_FDCWD, GetPartialPath(), O_RDWR | O_CREAT | O_NOFOLLOW,
-                                    "create it", S_IRUSR | S_IWUSR)));
-  part_ = std::make_unique<PartWriter>(std::move(file));
-  saved_size_ = 0;
-  return {};
 }
 
 Status BackupOutput::SaveState() {
@@ -125,27 +122,39 @@ Status BackupOutput::SaveState() {
                    AddPathToError(GetPartialPath(), part_->Synchronize()));
   saved_size_ = part_->GetSize();
   const BackupIdentity& backup = trailer_.backup;
-  std::string text =
-      fmt::format("{} {} {} {} {} {}\n", backup.snapshot.id, backup.plan_hash, trailer_.part_number,
-                  trailer_.end_position.member_count, saved_size_, checksum);
+  std::string text = fmt::format("{} {} {} {} {} {} {}\n", backup.snapshot.id, backup.plan_hash,
+                                 trailer_.part_number, trailer_.end_position.member_count,
+                                 saved_size_, checksum, trailer_.previous_checksum);
   text.resize(kSendStateSize, '\n');
   RETURN_IF_ERROR(WriteExactly(state_, 0, text, "save the state of the send"));
   RETURN_IF_ERROR(CheckCall(fsync(state_.Get()), "save the state of the send"));
-  return CheckCall(fsync(directory_.Get()), "save the state of the send");
+  return directory_.Synchronize();
 }
 
-Status BackupOutput::LoadState() {
+Status BackupOutput::OpenPart(bool resumes) {
+  if (trailer_.part_number > kMaxPartNumber) {
+    return MakeError(EFBIG, "the backup needs over {} parts; raise --split-size", kMaxPartNumber);
+  }
+  // It has files that others may not read.
+  ASSIGN_OR_RETURN(OutputDirectory::PrivateFile file, directory_.OpenPrivateFile(GetPartialPath()));
+  part_ = std::make_unique<PartWriter>(std::move(file.descriptor));
+  saved_size_ = 0;
   std::string text(kSendStateSize, '\0');
   Trailer saved;
   uint64_t size = 0;
-  const bool is_valid =
-      ReadExactly(state_, 0, text) &&
-      std::istringstream(text) >> saved.backup.snapshot.id >> saved.backup.plan_hash >>
-          saved.part_number >> saved.end_position.member_count >> size >> saved.checksum &&
-      saved.backup.snapshot.id == trailer_.backup.snapshot.id &&
-      saved.backup.plan_hash == trailer_.backup.plan_hash &&
-      saved.part_number == trailer_.part_number && size + PartWriter::kMaxTailSize <= split_size_;
-  ASSIGN_OR_RETURN(const bool is_kept, part_->Resume(is_valid ? size : 0, saved.checksum));
+  std::istringstream fields(resumes && ReadExactly(state_, 0, text) ? text : "");
+  fields >> saved.backup.snapshot.id >> saved.backup.plan_hash >> saved.part_number >>
+      saved.end_position.member_count >> size >> saved.checksum >> saved.previous_checksum;
+  // The previous part ends at another member if it has been written again with another split.
+  const bool is_valid = saved.previous_checksum == trailer_.previous_checksum &&
+                        saved.backup.snapshot.id == trailer_.backup.snapshot.id &&
+                        saved.backup.plan_hash == trailer_.backup.plan_hash &&
+                        saved.part_number == trailer_.part_number &&
+                        size + PartWriter::kMaxTailSize <= split_size_;
+  ASSIGN_OR_RETURN(
+      const bool is_kept,
+      AddPathToError(GetPartialPath(),
+                     part_->Resume(is_valid ? size : 0, saved.checksum, file.predecessor)));
   if (is_kept) {
     trailer_.end_position.member_count = saved.end_position.member_count;
     saved_size_ = size;
@@ -199,19 +208,17 @@ Status BackupOutput::FinishPart(bool is_last) {
   Trailer trailer = trailer_;
   trailer.is_last_part = is_last;
   RETURN_IF_ERROR(AddPathToError(GetPartialPath(), part_->Finish(trailer)));
-  if (std::filesystem::exists(std::filesystem::symlink_status(GetPartPath()))) {
+  if (!std::ranges::binary_search(existing_numbers_, trailer.part_number) &&
+      std::filesystem::exists(std::filesystem::symlink_status(GetPartPath()))) {
     return MakeOccupiedOutputError(GetPartPath());
   }
-  if (rename(GetPartialPath().c_str(), GetPartPath().c_str()) < 0 || fsync(directory_.Get()) < 0) {
+  if (rename(GetPartialPath().c_str(), GetPartPath().c_str()) < 0) {
     return MakeSystemError("cannot rename", QuoteText(GetPartialPath()));
   }
+  RETURN_IF_ERROR(directory_.Synchronize());
   trailer_ = trailer;
   AdvanceToNextPart(std::exchange(part_, nullptr)->GetSize());
-  if (is_last) {
-    return {};
-  }
-  RETURN_IF_ERROR(OpenPart());
-  return AddPathToError(GetPartialPath(), part_->Resume(0, "")).map([](bool /*is_kept*/) {});
+  return is_last ? Status() : OpenPart(/*resumes=*/false);
 }
 
 Status BackupOutput::Finish(uint64_t size, const OperationSource& visit_operations) {
@@ -241,6 +248,21 @@ Status BackupOutput::Finish(uint64_t size, const OperationSource& visit_operatio
     return {};
   }));
   return FinishPart(/*is_last=*/true);
+}
+
+Status BackupOutput::Commit() {
+  CHECK(IsComplete());
+  const auto remove = [](const std::string& path) {
+    return AddPathToError(path, CheckCall(unlink(path.c_str()), "remove it"));
+  };
+  for (const uint64_t number : existing_numbers_) {
+    RETURN_IF_ERROR(number > paths_.size() ? remove(GetPartPath(number)) : Status());
+  }
+  ASSIGN_OR_RETURN(const auto partial_numbers, directory_.ListPartNumbers(".tar.partial"));
+  for (const uint64_t number : partial_numbers) {
+    RETURN_IF_ERROR(remove(GetPartPath(number) + ".partial"));
+  }
+  return directory_.Synchronize();
 }
 
 }  // namespace diskbound

@@ -2,12 +2,28 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <xxhash.h>
 
 #include <climits>
 
 #include "tools/admin/text.h"
 
 namespace diskbound {
+
+uint64_t ComputeAttributeHash(const Member& member) {
+  const CopiedAttributes& attributes = member.attributes;
+  const struct stat& status = attributes.status;
+  const bool is_device = S_ISCHR(status.st_mode) || S_ISBLK(status.st_mode);
+  std::string text = fmt::format(
+      "{} {} {} {} {} {} {} {} {}", S_ISLNK(status.st_mode) ? S_IFLNK : status.st_mode,
+      attributes.has_owner ? status.st_uid : 0, attributes.has_owner ? status.st_gid : 0,
+      member.GetSize(), status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+      is_device ? status.st_rdev : 0, attributes.link_target.size(), attributes.link_target);
+  for (const auto& [name, value] : attributes.extended_attributes) {
+    text += fmt::format(" {} {} {}{}", name.size(), value.size(), name, value);
+  }
+  return XXH3_64bits(text.data(), text.size());
+}
 
 std::optional<int64_t> ConvertToNanoseconds(const timespec& time) {
   const __int128 nanoseconds = __int128{time.tv_sec} * 1'000'000'000 + time.tv_nsec;

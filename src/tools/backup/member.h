@@ -34,6 +34,10 @@ struct Member {
   std::optional<std::vector<DataRange>> data_ranges;
 };
 
+// Covers the type, mode, owner, size, modification time, device number, extended attributes and
+// symbolic link's target, as far as the type has them.
+uint64_t ComputeAttributeHash(const Member& member);
+
 // Returns nothing if a volume cannot store `time`.
 std::optional<int64_t> ConvertToNanoseconds(const timespec& time);
 

@@ -74,10 +74,10 @@ Status MemberExtractor::LeaveDirectory() {
   RETURN_IF_ERROR(StartBatch());
   const DirectoryPointer directory = std::move(directories_.back());
   directories_.pop_back();
-  if (member_count_ <= skipped_count_) {
+  const std::string& path = directory->member.path;
+  if (member_count_ <= skipped_count_ || nested_roots_.contains(path)) {
     return {};
   }
-  const std::string& path = directory->member.path;
   const Dependencies entries =
       FindJobs([&](const std::string& job_path) { return IsWithinDirectory(job_path, path); });
   return jobs_.Start(path, [directory, entries]() -> Status {
@@ -149,14 +149,6 @@ Status MemberExtractor::AddToBatch(Member member, PaxReader& reader) {
 
 Status MemberExtractor::Add(Member member, PaxReader& reader) {
   ++member_count_;
-  const auto is_member = [&](const DirectoryPointer& open) {
-    return open->member.path == member.path;
-  };
-  // A part repeats the directories that it continues.
-  if (std::ranges::any_of(directories_, is_member)) {
-    return member.GetType() == S_IFDIR ? Status()
-                                       : MakePathError("." + member.path, {.code = EISDIR});
-  }
   while (!directories_.empty() && directories_.back()->member.path != GetParentPath(member.path)) {
     RETURN_IF_ERROR(LeaveDirectory());
   }

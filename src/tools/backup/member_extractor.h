@@ -1,19 +1,26 @@
 // Creates the members of a backup below a directory, many at a time.
 #pragma once
 
+#include <set>
+
 #include "tools/backup/entry_writer.h"
 #include "tools/backup/ordered_jobs.h"
 #include "tools/backup/pax.h"
 
 namespace diskbound {
 
-// A directory gets its attributes after its last entry, except for the root, which gets none.
+// A directory gets its attributes after its last entry, except for the root and for those of
+// `nested_roots`, which get none.
 class MemberExtractor {
  public:
   // A resumed extraction skips the first `skipped_count` members, and removes the temporary names
   // of the interrupted one.
-  MemberExtractor(const OwnedDescriptor& root, uint64_t skipped_count, bool is_resumed)
-      : root_(root), skipped_count_(skipped_count), is_resumed_(is_resumed) {}
+  MemberExtractor(const OwnedDescriptor& root, std::set<std::string> nested_roots,
+                  uint64_t skipped_count, bool is_resumed)
+      : root_(root),
+        nested_roots_(std::move(nested_roots)),
+        skipped_count_(skipped_count),
+        is_resumed_(is_resumed) {}
 
   // Takes the members in the order of BackupArchives::VisitMembers.
   Status Add(Member member, PaxReader& reader);
@@ -48,6 +55,7 @@ class MemberExtractor {
   static constexpr size_t kJobCount = 32;
 
   const OwnedDescriptor& root_;
+  const std::set<std::string> nested_roots_;
   const uint64_t skipped_count_;
   const bool is_resumed_;
   uint64_t member_count_ = 0;

@@ -53,15 +53,9 @@ Status LoadFileData(const OwnedDescriptor& file, const FetchedFile& fetched, Loa
 Status CompleteLoadedMember(const SnapshotSource& snapshot, const FetchedFile& fetched,
                             LoadedMember& loaded) {
   Member& member = loaded.member;
-  if (S_ISLNK(fetched.mode)) {
+  ASSIGN_OR_RETURN(member, LoadMemberAttributes(snapshot, member.path, fetched));
+  if (S_ISLNK(fetched.mode) && fetched.has_data) {
     member.attributes.link_target = std::exchange(loaded.data, {});
-  }
-  if (fetched.has_extended_attributes || (S_ISLNK(fetched.mode) && !fetched.has_data)) {
-    ASSIGN_OR_RETURN(const OwnedDescriptor file,
-                     snapshot.OpenEntry(member.path, O_PATH | O_NOFOLLOW));
-    ASSIGN_OR_RETURN(member.attributes,
-                     AddPathToError(snapshot.Describe(member.path),
-                                    ReadCopiedAttributes(file, member.attributes.status, {})));
   }
   if (!S_ISREG(fetched.mode) || fetched.has_data) {
     return {};
@@ -71,6 +65,18 @@ Status CompleteLoadedMember(const SnapshotSource& snapshot, const FetchedFile& f
 }
 
 }  // namespace
+
+Result<Member> LoadMemberAttributes(const SnapshotSource& snapshot, const std::string& path,
+                                    const FetchedFile& fetched) {
+  Member member = {.path = path, .attributes = {.status = ConvertFetchedToStatus(fetched)}};
+  if (fetched.has_extended_attributes || (S_ISLNK(fetched.mode) && !fetched.has_data)) {
+    ASSIGN_OR_RETURN(const OwnedDescriptor file, snapshot.OpenEntry(path, O_PATH | O_NOFOLLOW));
+    ASSIGN_OR_RETURN(member.attributes,
+                     AddPathToError(snapshot.Describe(path),
+                                    ReadCopiedAttributes(file, member.attributes.status, {})));
+  }
+  return member;
+}
 
 Result<OwnedDescriptor> OpenMemberData(const SnapshotSource& snapshot, const std::string& path) {
   // The page cache would only lose its other contents.

@@ -18,6 +18,10 @@ inline constexpr uint64_t kMaxLoadedSize = 4 << 20;
 Result<std::vector<LoadedMember>> LoadMembers(const SnapshotSource& snapshot,
                                               const std::vector<PlannedMember>& planned);
 
+// Returns the entry `path`, which `fetched` describes, with all attributes and without its data.
+Result<Member> LoadMemberAttributes(const SnapshotSource& snapshot, const std::string& path,
+                                    const FetchedFile& fetched);
+
 Result<OwnedDescriptor> OpenMemberData(const SnapshotSource& snapshot, const std::string& path);
 
 }  // namespace diskbound

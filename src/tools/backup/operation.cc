@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <xxhash.h>
 
 #include "tools/backup/member.h"
 
@@ -35,6 +36,10 @@ Result<TreeOperation> DecodeOperation(const std::string& text) {
 std::string EncodeOperation(const TreeOperation& operation) {
   return fmt::format("{} {} .{}{}", kOperationNames.at(static_cast<size_t>(operation.kind)),
                      operation.rename_number, operation.path, '\0');
+}
+
+void PlanHasher::AddText(const std::string& text) {
+  hash_ = XXH3_64bits_withSeed(text.data(), text.size(), hash_);
 }
 
 Status OperationDecoder::AddBytes(std::string_view bytes) {

@@ -26,6 +26,21 @@ using OperationVisitor = std::function<Status(const TreeOperation&)>;
 // Returns "KIND NUMBER .PATH" and a null byte.
 std::string EncodeOperation(const TreeOperation& operation);
 
+// Computes BackupIdentity::plan_hash from all members, followed by all operations.
+class PlanHasher {
+ public:
+  void AddMember(const std::string& path, const std::string& hard_link_source) {
+    AddText(path + '\0' + hard_link_source);
+  }
+  void AddOperation(const TreeOperation& operation) { AddText(EncodeOperation(operation)); }
+  [[nodiscard]] uint64_t GetHash() const { return hash_; }
+
+ private:
+  void AddText(const std::string& text);
+
+  uint64_t hash_ = 0;
+};
+
 // Decodes a sequence of operations that arrives in pieces. Its errors are EBADMSG.
 class OperationDecoder {
  public:

@@ -1,9 +1,12 @@
 #include "tools/backup/part_writer.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <thread>
+
+#include "tools/restore/node_requests.h"
 
 namespace diskbound {
 namespace {
@@ -12,15 +15,19 @@ constexpr size_t kPartBufferSize = 4 << 20;
 
 }  // namespace
 
-Result<bool> PartWriter::Resume(uint64_t size, const std::string& checksum) {
-  ASSIGN_OR_RETURN(const struct stat status, file_.ReadStatus());
+Result<bool> PartWriter::Resume(uint64_t size, const std::string& checksum,
+                                const std::optional<OwnedDescriptor>& source) {
+  const OwnedDescriptor& input = source ? *source : file_;
   PartHasher hasher;
   std::string chunk;
-  for (uint64_t offset = 0; offset < size && std::cmp_less_equal(size, status.st_size);
-       offset += chunk.size()) {
+  for (uint64_t offset = 0; offset < size; offset += chunk.size()) {
     chunk.resize(std::min(size - offset, kPartBufferSize));
-    RETURN_IF_ERROR(ReadExactly(file_, offset, chunk));
+    // The bytes of a short or unreadable file are written again.
+    if (!ReadExactly(input, offset, chunk)) {
+      break;
+    }
     hasher.AddBytes(chunk);
+    RETURN_IF_ERROR(source ? WriteExactly(file_, offset, chunk, "write it") : Status());
   }
   const bool is_intact = hasher.GetChecksum() == checksum;
   if (is_intact) {
@@ -28,6 +35,8 @@ Result<bool> PartWriter::Resume(uint64_t size, const std::string& checksum) {
     size_ = size;
   }
   RETURN_IF_ERROR(CheckCall(ftruncate(file_.Get(), size_), "truncate it"));
+  // A crash of a Diskbound node has marked the file, which would fail its rename.
+  fremovexattr(file_.Get(), kLostWritesName);
   return is_intact;
 }
 

@@ -16,9 +16,10 @@ class PartWriter {
 
   explicit PartWriter(OwnedDescriptor file) : file_(std::move(file)) {}
 
-  // Keeps the first `size` bytes of the file if they have `checksum`, and otherwise none. Returns
-  // whether it has kept them.
-  Result<bool> Resume(uint64_t size, const std::string& checksum);
+  // Keeps the first `size` bytes if they have `checksum`, and otherwise none. Returns whether it
+  // has kept them. With `source`, it copies them from that file.
+  Result<bool> Resume(uint64_t size, const std::string& checksum,
+                      const std::optional<OwnedDescriptor>& source);
 
   PaxWriter& GetMemberWriter() { return pax_; }
   [[nodiscard]] uint64_t GetSize() const { return size_; }

@@ -7,6 +7,7 @@
 
 #include "tools/admin/text.h"
 #include "tools/backup/pax.h"
+#include "tools/backup/pax_records.h"
 
 namespace diskbound {
 namespace {
@@ -40,7 +41,17 @@ Result<std::string> DecodeMemberPath(const char* name, bool is_directory) {
   return CheckEntryPath(text.substr(1)).map([&] { return text.substr(1); });
 }
 
-Result<Member> DecodeArchiveEntry(archive_entry* entry) {
+// Release 0.4.0 has shortened the GNU.sparse.name of a path that is not UTF-8. libarchive prefers
+// that record to the whole path.
+const char* FindMemberName(archive_entry* entry, const std::vector<PaxRecord>& records) {
+  const auto path = std::ranges::find(records, "path", &PaxRecord::key);
+  const bool prefers_path = path != records.end() &&
+                            std::ranges::count(records, kSparseNameKey, &PaxRecord::key) > 0 &&
+                            std::ranges::count(records, PaxRecord{"hdrcharset", "BINARY"}) > 0;
+  return prefers_path ? path->value.c_str() : archive_entry_pathname(entry);
+}
+
+Result<Member> DecodeArchiveEntry(archive_entry* entry, const std::vector<PaxRecord>& records) {
   Member member;
   struct stat& status = member.attributes.status;
   status = *archive_entry_stat(entry);
@@ -49,7 +60,7 @@ Result<Member> DecodeArchiveEntry(archive_entry* entry) {
     status.st_mode = S_IFREG;
   }
   const mode_t type = member.GetType();
-  ASSIGN_OR_RETURN(member.path, DecodeMemberPath(archive_entry_pathname(entry), type == S_IFDIR));
+  ASSIGN_OR_RETURN(member.path, DecodeMemberPath(FindMemberName(entry, records), type == S_IFDIR));
   if (const char* const target = archive_entry_symlink(entry); target != nullptr) {
     member.attributes.link_target = target;
   }
@@ -105,23 +116,42 @@ Status PaxReader::CheckOrder(const Member& member) {
   return {};
 }
 
-Result<std::optional<Member>> PaxReader::ReadMember() {
-  const auto read = [](archive* /*handle*/, void* context, const void** data) -> la_ssize_t {
-    auto& reader = *static_cast<PaxReader*>(context);
-    const Result<std::string_view> bytes = reader.read_();
-    if (!bytes) {
-      reader.read_status_ = tl::unexpected(bytes.error());
-      return ARCHIVE_FATAL;
-    }
-    *data = bytes->data();
-    return std::ssize(*bytes);
+void PaxReader::CollectHeader(uint64_t end) {
+  if (header_offset_ && end > bytes_offset_) {
+    const std::string_view bytes = bytes_.substr(0, end - bytes_offset_);
+    header_ += bytes.substr(
+        std::min(bytes.size(), std::max(*header_offset_, bytes_offset_) - bytes_offset_));
+  }
+}
+
+ssize_t PaxReader::ReadNextBytes(const void** data) {
+  CollectHeader(bytes_offset_ + bytes_.size());
+  bytes_offset_ += std::exchange(bytes_, {}).size();
+  const Result<std::string_view> bytes = read_();
+  if (!bytes) {
+    read_status_ = tl::unexpected(bytes.error());
+    return ARCHIVE_FATAL;
+  }
+  bytes_ = *bytes;
+  *data = bytes_.data();
+  return std::ssize(bytes_);
+}
+
+Result<std::optional<Member>> PaxReader::ReadHeader() {
+  const auto read = [](archive* /*handle*/, void* reader, const void** data) -> la_ssize_t {
+    return static_cast<PaxReader*>(reader)->ReadNextBytes(data);
   };
-  if (!std::exchange(is_open_, true) &&
-      archive_read_open(handle_.get(), this, nullptr, read, nullptr) != ARCHIVE_OK) {
+  if ((std::exchange(is_open_, true)
+           ? archive_read_data_skip(handle_.get())
+           : archive_read_open(handle_.get(), this, nullptr, read, nullptr)) != ARCHIVE_OK) {
     return MakeReadError();
   }
+  header_.clear();
+  header_offset_ = archive_filter_bytes(handle_.get(), 0);
   archive_entry* entry = nullptr;
   const int result = archive_read_next_header(handle_.get(), &entry);
+  CollectHeader(archive_filter_bytes(handle_.get(), 0));
+  header_offset_.reset();
   if (result == ARCHIVE_EOF && read_status_) {
     return std::nullopt;
   }
@@ -130,9 +160,26 @@ Result<std::optional<Member>> PaxReader::ReadMember() {
   if (result != ARCHIVE_OK && (result != ARCHIVE_WARN || archive_errno(handle_.get()) != EILSEQ)) {
     return MakeReadError();
   }
-  ASSIGN_OR_RETURN(Member member, DecodeArchiveEntry(entry));
-  RETURN_IF_ERROR(CheckOrder(member));
-  size_ = member.GetSize();
+  return DecodeArchiveEntry(entry, DecodePaxRecords(header_));
+}
+
+Result<Member> PaxReader::DecodeHeader(std::string header) {
+  std::string empty_map = "0\n";
+  empty_map.resize(kTarBlockSize, '\0');
+  header += empty_map;
+  PaxReader reader([bytes = std::string_view(header)]() mutable -> Result<std::string_view> {
+    return std::exchange(bytes, {});
+  });
+  ASSIGN_OR_RETURN(std::optional<Member> member, reader.ReadHeader());
+  return member ? Result<Member>(std::move(*member)) : reader.MakeReadError();
+}
+
+Result<std::optional<Member>> PaxReader::ReadMember() {
+  ASSIGN_OR_RETURN(std::optional<Member> member, ReadHeader());
+  if (member) {
+    RETURN_IF_ERROR(CheckOrder(*member));
+    size_ = member->GetSize();
+  }
   return member;
 }
 

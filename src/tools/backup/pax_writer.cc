@@ -6,6 +6,7 @@
 
 #include "base/utf8.h"
 #include "tools/backup/pax.h"
+#include "tools/backup/pax_records.h"
 
 namespace diskbound {
 namespace {
@@ -53,6 +54,30 @@ void FillArchiveEntry(const Member& member, archive_entry* entry) {
       archive_entry_sparse_add_entry(entry, member.GetSize(), 0);
     }
   }
+}
+
+// With hdrcharset=BINARY, libarchive writes the path as shortened for the ustar header.
+void CorrectSparseName(const Member& member, std::vector<PaxRecord>& records) {
+  const auto name = std::ranges::find(records, kSparseNameKey, &PaxRecord::key);
+  if (name != records.end()) {
+    name->value = "." + member.path;
+  }
+}
+
+Status CheckHeaderDescribes(std::string header, const Member& member) {
+  const Result<Member> decoded = PaxReader::DecodeHeader(std::move(header));
+  if (!decoded) {
+    return MakeError(EINVAL, "cannot archive it, because receive would refuse the archive: {}",
+                     decoded.error().ToString());
+  }
+  const bool is_equal =
+      decoded->path == member.path && decoded->hard_link_source == member.hard_link_source &&
+      (member.IsHardLink() ||
+       (ComputeAttributeHash(*decoded) == ComputeAttributeHash(member) &&
+        AreTimesEqual(decoded->attributes.status.st_atim, member.attributes.status.st_atim)));
+  return is_equal
+             ? Status()
+             : MakeError(EINVAL, "cannot archive it: libarchive changes its name or attributes");
 }
 
 }  // namespace
@@ -104,7 +129,7 @@ Status PaxWriter::CheckResult(int64_t result) const {
   return MakeError(EINVAL, "cannot archive it: {}", reason != nullptr ? reason : "unknown error");
 }
 
-Status PaxWriter::BeginMember(const Member& member) {
+Result<std::string> PaxWriter::EncodeHeader(const Member& member) {
   // libarchive converts names from the thread's locale.
   static auto* const kUtf8Locale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
   CHECK(kUtf8Locale != nullptr);
@@ -115,12 +140,28 @@ Status PaxWriter::BeginMember(const Member& member) {
                        IsPreservedAsUtf8(member.hard_link_source) &&
                        IsPreservedAsUtf8(member.attributes.link_target);
   handle_ = (is_utf8 ? utf8_handle_ : binary_handle_).get();
-  position_ = 0;
-  size_ = member.GetSize();
+  std::string header;
+  auto append = std::exchange(append_, [&](std::string_view bytes) { header += bytes; });
   auto* const previous_locale = uselocale(kUtf8Locale);
   const int result = archive_write_header(handle_, entry.get());
   uselocale(previous_locale);
-  return CheckResult(result);
+  append_ = std::move(append);
+  RETURN_IF_ERROR(CheckResult(result));
+  std::vector<PaxRecord> records = DecodePaxRecords(header);
+  if (records.empty()) {
+    return header;
+  }
+  CorrectSparseName(member, records);
+  return ReplacePaxRecords(header, records);
+}
+
+Status PaxWriter::BeginMember(const Member& member) {
+  ASSIGN_OR_RETURN(const std::string header, EncodeHeader(member));
+  RETURN_IF_ERROR(CheckHeaderDescribes(header, member));
+  position_ = 0;
+  size_ = member.GetSize();
+  append_(header);
+  return {};
 }
 
 Status PaxWriter::SkipHole(uint64_t end) {

@@ -23,7 +23,8 @@ struct ReceivedBackup {
 };
 
 // Verifies all archives before it changes anything. Continues an interrupted receive, and skips the
-// backups up to the last one whose snapshot the project has.
+// backups up to the last one that the project has received. On success, the project's files have
+// been compared with the last backup.
 Result<std::vector<ReceivedBackup>> ReceiveBackups(const ReceiveOptions& options,
                                                    const BackupCallbacks& callbacks);
 

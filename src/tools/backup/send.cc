@@ -1,7 +1,5 @@
 #include "tools/backup/send.h"
 
-#include <xxhash.h>
-
 #include "base/units.h"
 #include "tools/admin/text.h"
 #include "tools/backup/backup_output.h"
@@ -16,7 +14,7 @@ namespace {
 constexpr size_t kSendJobCount = 16;
 
 struct PlanSummary {
-  uint64_t hash = 0;
+  PlanHasher hasher;
   uint64_t data_bytes = 0;
   uint64_t operation_bytes = 0;
 };
@@ -32,19 +30,15 @@ Status VisitStorableMembers(ChangeSet& changes,
 // Also counts the members and the operations in `report`.
 Result<PlanSummary> SummarizePlan(ChangeSet& changes, SendReport& report) {
   PlanSummary summary;
-  const auto add_to_hash = [&](const std::string& text) {
-    summary.hash = XXH3_64bits_withSeed(text.data(), text.size(), summary.hash);
-  };
   RETURN_IF_ERROR(VisitStorableMembers(changes, [&](const PlannedMember& member) {
-    add_to_hash(member.path + '\0' + member.hard_link_source);
+    summary.hasher.AddMember(member.path, member.hard_link_source);
     summary.data_bytes += member.data_size;
     ++report.member_count;
     return Status();
   }));
   RETURN_IF_ERROR(changes.VisitOperations([&](const TreeOperation& operation) {
-    const std::string text = EncodeOperation(operation);
-    add_to_hash(text);
-    summary.operation_bytes += text.size();
+    summary.hasher.AddOperation(operation);
+    summary.operation_bytes += EncodeOperation(operation).size();
     report.removal_count += operation.rename_number == 0 ? 1 : 0;
     report.rename_count += operation.kind == TreeOperation::Kind::kAttach ? 1 : 0;
     return Status();
@@ -250,9 +244,9 @@ Result<SendReport> SendSnapshot(const SendOptions& options, const BackupCallback
                    CompareSnapshots(base ? &*base : nullptr, snapshot, callbacks));
   SendReport report;
   ASSIGN_OR_RETURN(const PlanSummary plan, SummarizePlan(*changes, report));
-  identity.plan_hash = plan.hash;
+  identity.plan_hash = plan.hasher.GetHash();
   identity.tree_hash_difference = changes->GetTreeHashDifference();
-  ASSIGN_OR_RETURN(const BackupPosition position, output.Resume(identity));
+  ASSIGN_OR_RETURN(const BackupPosition position, output.Resume(identity, callbacks));
   report.resumed_member_count = position.member_count;
   if (!output.IsComplete()) {
     RETURN_IF_ERROR(MemberSender(snapshot, output, position.member_count, callbacks)
@@ -260,6 +254,7 @@ Result<SendReport> SendSnapshot(const SendOptions& options, const BackupCallback
     RETURN_IF_ERROR(output.Finish(plan.operation_bytes,
                                   std::bind_front(&ChangeSet::VisitOperations, changes.get())));
   }
+  RETURN_IF_ERROR(output.Commit());
   if (base) {
     RETURN_IF_ERROR(ReleaseSupersededBases(*base, snapshot, callbacks));
   }

@@ -26,7 +26,7 @@ struct BackupIdentity {
   SnapshotIdentity snapshot;
   // None for a full backup.
   SnapshotIdentity base;
-  // A hash of the list of members and operations.
+  // See PlanHasher. A reader does not check the value 0.
   uint64_t plan_hash = 0;
   // See ChangeSet::GetTreeHashDifference.
   uint64_t tree_hash_difference = 0;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <atomic>
+
 #include "tools/admin/node_client.h"
 #include "tools/backup/ordered_jobs.h"
 
@@ -80,9 +82,10 @@ Status MakeDirectoryWritable(const OwnedDescriptor& directory) {
                          "make its directory writable");
 }
 
-Status ApplyTreeOperations(BackupArchives& archives, OperationPhase phase,
-                           const OwnedDescriptor& root, const OwnedDescriptor& staging,
-                           const std::function<void()>& count_operation) {
+Result<bool> ApplyTreeOperations(BackupArchives& archives, OperationPhase phase,
+                                 const OwnedDescriptor& root, const OwnedDescriptor& staging,
+                                 const std::function<void()>& count_operation) {
+  std::atomic<bool> has_all_entries = true;
   OrderedJobs<void> jobs(kOperationJobCount, std::identity());
   int64_t previous_depth = 0;
   RETURN_IF_ERROR(archives.VisitOperations([&](const TreeOperation& operation) -> Status {
@@ -95,13 +98,18 @@ Status ApplyTreeOperations(BackupArchives& archives, OperationPhase phase,
       RETURN_IF_ERROR(jobs.Drain());
     }
     count_operation();
-    return jobs.Start({}, [&root, &staging, operation] {
+    return jobs.Start({}, [&root, &staging, &has_all_entries, operation] {
       // ENOENT: an interrupted receive has applied it, or the entry was a socket.
       const Status status = ApplyTreeOperation(operation, root, staging);
-      return HasErrorCode(status, ENOENT) ? Status() : AddPathToError("." + operation.path, status);
+      if (!HasErrorCode(status, ENOENT)) {
+        return AddPathToError("." + operation.path, status);
+      }
+      has_all_entries = false;
+      return Status();
     });
   }));
-  return jobs.Drain();
+  RETURN_IF_ERROR(jobs.Drain());
+  return has_all_entries.load();
 }
 
 }  // namespace diskbound

@@ -10,8 +10,6 @@
 namespace diskbound {
 namespace {
 
-constexpr const char* kLostWritesName = "user.diskbound.lost_writes";
-
 // A name that this truncates is still too long for the node.
 repair_protocol::Text EncodeEntryName(const std::string& name) {
   repair_protocol::Text text{};

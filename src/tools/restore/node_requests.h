@@ -7,6 +7,8 @@
 
 namespace diskbound {
 
+inline constexpr const char* kLostWritesName = "user.diskbound.lost_writes";
+
 // Describes a file in the state kDamagedAttachment, and its remedy.
 tl::unexpected<Error> MakeDamagedAttachmentError();
 

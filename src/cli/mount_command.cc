@@ -6,6 +6,7 @@
 
 #include <asio/ip/host_name.hpp>
 
+#include "base/standard_streams.h"
 #include "cli/command.h"
 #include "frontend/linux/run_node.h"
 #include "node/volume/damage_log_filter.h"
@@ -32,13 +33,7 @@ void DetachProcess(std::shared_ptr<EventLog> event_log) {
                         "diskbound", LOG_PID, LOG_DAEMON, /*enable_formatting=*/false),
                     std::move(event_log));
   CHECK(setsid() >= 0 && chdir("/") == 0);
-  const int null_device = open("/dev/null", O_RDWR);
-  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    dup2(null_device, descriptor);
-  }
-  if (null_device > STDERR_FILENO) {
-    close(null_device);
-  }
+  RedirectStandardStreamsToNull();
 }
 
 // Returns in the parent once the child has mounted or has exited. Until it has mounted, the child

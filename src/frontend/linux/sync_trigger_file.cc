@@ -15,6 +15,7 @@
 #include <future>
 #include <thread>
 
+#include "base/standard_streams.h"
 #include "frontend/fuse/libfuse.h"
 #include "frontend/linux/mount_context.h"
 #include "frontend/linux/mount_namespace.h"
@@ -76,6 +77,8 @@ void ServeTriggerFile(int connection, int socket, std::promise<void> has_own_des
   close_range(STDERR_FILENO + 1, low - 1, 0);
   close_range(low + 1, high - 1, 0);
   closefrom(high + 1);
+  // These may be pipes, whose reader waits until a node in the background has closed them.
+  RedirectStandardStreamsToNull();
   RetainMountNamespace();
   has_own_descriptors.set_value();
 

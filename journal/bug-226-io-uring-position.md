@@ -26,3 +26,19 @@ An old entry with the same number and size did so too. The node now inspects eac
 (`rewind_after_entry_of_equal_size`, which fails without that). The median time of a new file's first write rose from 53-104 to 232-324 µs, in three runs on a loaded machine.
 The false ESPIPE remains at other offsets (`seek_after_entry_of_equal_size`), where every write would pay that price. Comparing the entry's buffer with the previous data would
 turn the refusal into an overwrite whenever a program has reused the buffer.
+
+## The first transfer is refused
+
+In 0.4.0 the first transfer succeeded. A later plain `write` then overwrote its data if the ring had been closed, or if it had been a read.
+
+**Fix.** The node inspects a handle's first read and first write, and each transfer at offset 0. It refuses one that io_uring has sent at the file
+position, while its queue entry still exists. Linux 7.3 advances the position after a write that extends the file, so that write succeeds there. A plain
+first transfer may be repeated at any offset, which ends the false ESPIPE of `seek_after_entry_of_equal_size`. The entry of a registered file does not
+count for a first transfer, because it may be a socket's.
+
+**Tests.** `plain_write_after_closed_ring`, `write_after_io_uring_read` and `second_read.plain_after_closed_ring` fail on 0.4.0.
+
+**Cost.** One inspection for a handle's first transfer at another offset than 0. An open, such a read and a close took 468 to 578 µs instead of 369 to 459 µs (medians of 300, three alternating runs, loaded machine). A program that reads a whole file with one io_uring read at the position gets ESPIPE.
+
+**Left open,** as expected failures: io_uring's first use of a position follows a plain transfer in that direction, and then comes a plain transfer in the other
+direction, or after the ring's close. Only an inspection of every sequential transfer would find it, which makes a small one about four times as slow.

@@ -1,4 +1,4 @@
-"""The kernel does not advance the file position for io_uring, so a second transfer must fail."""
+"""The kernel does not advance the file position for io_uring, so no transfer may rely on that."""
 
 import functools
 import os
@@ -17,79 +17,103 @@ from transfer_calls import SUBMITTERS, transfer_synchronously, write_data
 submit_to_lasting_ring = functools.partial(submit_io_uring, keeps_ring=True)
 
 
-def expect_first_write_kept(cluster, submit, size, write_again, initial_data=b""):
+def open_file(cluster, contents, access_mode=os.O_RDWR):
     [node] = cluster.start_nodes("node", lease_seconds=20)
-    write_file(f"{node}/file", initial_data)
-    descriptor = os.open(f"{node}/file", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
-    assert write_data(submit, descriptor, b"A" * size, -1) == size
-    outcome = get_outcome(write_again, descriptor, b"B" * size)
-    expected = b"A" * size + (b"" if outcome == "ESPIPE" else b"B" * size)
-    expect_true(
-        read_file(f"{node}/file") == expected,
-        f"wrong contents after the result {outcome}",
-    )
+    write_file(f"{node}/file", contents)
+    return f"{node}/file", os.open(f"{node}/file", access_mode | os.O_DIRECT)
 
 
-def expect_second_io_uring_write_refused(cluster, submit, size):
-    expect_first_write_kept(
-        cluster,
-        submit,
-        size,
-        lambda descriptor, data: write_data(submit, descriptor, data, -1),
-    )
+def write_with(submit):
+    return lambda descriptor, data: write_data(submit, descriptor, data, -1)
+
+
+def read_with(submit, size=3):
+    return lambda descriptor: read_asynchronously(submit, descriptor, size, -1)
+
+
+def expect_consecutive_writes(cluster, writers, size=3, initial_data=b"", position=0):
+    """Each write either follows the previous one, or fails with ESPIPE and has no effect."""
+    path, descriptor = open_file(cluster, initial_data)
+    os.lseek(descriptor, position, os.SEEK_SET)
+    expected, outcomes = bytearray(initial_data), []
+    for letter, write in zip(b"ABC", writers):
+        data = bytes([letter]) * size
+        outcomes.append(get_outcome(write, descriptor, data))
+        expect_true(outcomes[-1] in (size, "ESPIPE"), f"the results are {outcomes}")
+        if outcomes[-1] == size:
+            expected[position : position + size] = data
+            position += size
+    expect_true(read_file(path) == expected, f"wrong contents after the results {outcomes}")
 
 
 @register_case("io_uring", "io_uring_worker")
 def check_second_write(cluster, variant):
-    expect_second_io_uring_write_refused(cluster, SUBMITTERS[variant], 3)
+    expect_consecutive_writes(cluster, [write_with(SUBMITTERS[variant])] * 2)
 
 
-@register_case()
-def check_second_write_in_several_parts(cluster):
-    expect_second_io_uring_write_refused(cluster, submit_io_uring, 3 * MIB)
+@register_case("new", "existing")
+def check_second_write_in_several_parts(cluster, variant):
+    initial_data = b"." * 7 * MIB if variant == "existing" else b""
+    expect_consecutive_writes(cluster, [write_with(submit_io_uring)] * 2, 3 * MIB, initial_data)
 
 
-def read_first_half(cluster, submit=submit_to_lasting_ring, access_mode=os.O_RDWR):
-    """Returns a descriptor of "AAABBB", whose position should be 3."""
-    [node] = cluster.start_nodes("node", lease_seconds=20)
-    write_file(f"{node}/file", b"AAABBB")
-    descriptor = os.open(f"{node}/file", access_mode | os.O_DIRECT)
-    assert read_asynchronously(submit, descriptor, 3, -1) == b"AAA"
-    return descriptor
-
-
-@register_case("io_uring", "io_uring_after_closed_ring", "plain")
+@register_case("io_uring", "io_uring_after_closed_ring", "plain", "plain_after_closed_ring")
 def check_second_read(cluster, variant):
-    if variant == "io_uring_after_closed_ring":
-        descriptor = read_first_half(cluster, submit_io_uring, os.O_RDONLY)
-    else:
-        descriptor = read_first_half(cluster)
-    submit = transfer_synchronously if variant == "plain" else submit_io_uring
-    outcome = get_outcome(read_asynchronously, submit, descriptor, 3, -1)
-    expect_true(outcome in (b"BBB", "ESPIPE"), f"the second read returned {outcome}")
+    has_closed_ring = variant.endswith("closed_ring")
+    _, descriptor = open_file(cluster, b"AAABBB", os.O_RDONLY if has_closed_ring else os.O_RDWR)
+    first_submit = submit_io_uring if has_closed_ring else submit_to_lasting_ring
+    second_submit = transfer_synchronously if variant.startswith("plain") else submit_io_uring
+    outcomes = [get_outcome(read_with(submit), descriptor) for submit in (first_submit, second_submit)]
+    data = [outcome for outcome in outcomes if outcome != "ESPIPE"]
+    expect_true(data == [b"AAA", b"BBB"][: len(data)], f"the reads returned {outcomes}")
+
+
+@register_case("new", "existing")
+def check_plain_write_after_io_uring(cluster, variant):
+    writers = [write_with(submit_to_lasting_ring), os.write]
+    expect_consecutive_writes(cluster, writers, initial_data=b"." * 9 * (variant == "existing"))
+
+
+@register_case("start", "after_seek")
+def check_plain_write_after_closed_ring(cluster, variant):
+    position = 2 if variant == "after_seek" else 0
+    expect_consecutive_writes(cluster, [write_with(submit_io_uring), os.write], 3, b"." * 9, position)
 
 
 @register_case()
-def check_plain_write_after_io_uring(cluster):
-    expect_first_write_kept(cluster, submit_to_lasting_ring, 3, os.write)
+def check_io_uring_between_plain_writes(cluster):
+    writers = [os.write, write_with(submit_to_lasting_ring), os.write]
+    expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
-@register_case(wrong_result="wrong contents after the result 3$")
-def check_plain_write_after_closed_ring(cluster):
-    """Without the queue entry, the node cannot tell this write(2) from one after lseek(2)."""
-    # Linux 7.3 does advance the position after a write that extends the file.
-    expect_first_write_kept(cluster, submit_io_uring, 3, os.write, initial_data=b"...")
+@register_case(wrong_result=r"wrong contents after the results \[3, 3, 3\]")
+def check_closed_ring_between_plain_writes(cluster):
+    """The second write is not inspected, and the third equals one after lseek(2)."""
+    writers = [os.write, write_with(submit_io_uring), os.write]
+    expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
+
+
+def expect_write_after_io_uring_read(cluster, plain_read_size):
+    path, descriptor = open_file(cluster, b"AAABBBCCC")
+    position = len(os.read(descriptor, plain_read_size))
+    if get_outcome(read_with(submit_to_lasting_ring), descriptor) != "ESPIPE":
+        position += 3
+    expected = bytearray(b"AAABBBCCC")
+    outcome = get_outcome(os.write, descriptor, b"x")
+    if outcome != "ESPIPE":
+        expected[position] = ord("x")
+    expect_true(read_file(path) == expected, f"wrong contents after {outcome}")
+
+
+@register_case()
+def check_write_after_io_uring_read(cluster):
+    expect_write_after_io_uring_read(cluster, 0)
 
 
 @register_case(wrong_result="wrong contents after 1$")
-def check_write_after_io_uring_read(cluster):
-    """The node cannot tell this write(2) from one that follows lseek(2), which is common."""
-    descriptor = read_first_half(cluster)
-    outcome = get_outcome(os.write, descriptor, b"C")
-    expected = b"AAABBB" if outcome == "ESPIPE" else b"AAACBB"
-    expect_true(
-        os.pread(descriptor, 6, 0) == expected, f"wrong contents after {outcome}"
-    )
+def check_write_after_plain_read_and_io_uring_read(cluster):
+    """The second read is not inspected, and the write equals one after lseek(2)."""
+    expect_write_after_io_uring_read(cluster, 3)
 
 
 @register_case()
@@ -125,7 +149,6 @@ def check_rewind_after_entry_of_equal_size(cluster):
     expect_rewind_after_entry_of_equal_size(cluster, 0)
 
 
-@register_case(wrong_result="the write of b'two' gives ESPIPE")
+@register_case()
 def check_seek_after_entry_of_equal_size(cluster):
-    """Only a transfer at offset 0 is inspected before its offset is repeated."""
     expect_rewind_after_entry_of_equal_size(cluster, 1)

@@ -101,7 +101,7 @@ Task<Status> ProtectBuffer(MountState& mount, InodeId inode, Transfer transfer, 
 
 // Replies unless it fails.
 Task<Result<size_t>> ReadIntoCallerBuffer(Request& request, KernelInode inode, Transfer transfer,
-                                          bool is_offset_repeated) {
+                                          PositionCheck position_check) {
   MountState& mount = request.GetMount();
   const PinTime pin_time = mount.unknown_buffers.RecordReadArrival(transfer.thread_id);
   CO_ASSIGN_OR_RETURN(ReadResult result, co_await mount.split_reads.ReadPart(transfer));
@@ -112,11 +112,9 @@ Task<Result<size_t>> ReadIntoCallerBuffer(Request& request, KernelInode inode, T
       co_await mount.holders.CheckReader(inode.id, transfer.handle, transfer.thread_id));
   const std::vector<iovec> parts = GatherParts({result.buffer.get(), result.size}, result.shared);
   if (result.size > 0) {
-    if (is_offset_repeated) {
-      CO_RETURN_IF_ERROR(co_await mount.file_positions.CheckExplicitOffset(transfer));
-    } else if (transfer.offset == 0) {
-      // Programs read a header with pread(2), and then start again at the file position.
-      co_await mount.file_positions.ForgetIfSynchronous(transfer);
+    if (position_check != PositionCheck::kNone) {
+      CO_RETURN_IF_ERROR(
+          co_await mount.file_positions.CheckExplicitOffset(transfer, position_check));
     }
     CO_RETURN_IF_ERROR(co_await ProtectBuffer(mount, inode.id, transfer, pin_time, parts));
   }

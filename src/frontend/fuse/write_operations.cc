@@ -7,9 +7,9 @@
 namespace diskbound {
 namespace {
 
-// `write.range` has the size of `data`. `transfer` is empty for writeback.
-Task<Status> WriteAndReply(Request& request, KernelWrite write, Transfer transfer,
-                           std::span<const uint8_t> data, WriteOptions options) {
+// `write.range` has the size of `data`.
+Task<Status> WriteAndReply(Request& request, KernelWrite write, std::span<const uint8_t> data,
+                           WriteOptions options) {
   const auto change = [&]() -> Task<Status> {
     const std::optional<uint64_t> offset =
         write.kind == KernelWrite::Kind::kAppend ? std::nullopt : std::optional(write.range.begin);
@@ -24,10 +24,6 @@ Task<Status> WriteAndReply(Request& request, KernelWrite write, Transfer transfe
                    (write.kind == KernelWrite::Kind::kPossibleAppend &&
                     request.GetMount().write_positions.MayHaveAppender(write.handle)))) {
       co_await request.GetMount().kernel_cache.RecordAppend(write.handle);
-    }
-    if (status && transfer.is_write && transfer.offset == 0) {
-      // Programs rewind, and write the header again.
-      co_await request.GetMount().file_positions.ForgetIfSynchronous(transfer);
     }
     co_return status;
   };
@@ -61,8 +57,8 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
          .node_id = node_id,
          .data = data,
          .has_append_mode = is_append,
-         .is_offset_repeated =
-             !is_append && mount.file_positions.RecordTransfer(transfer, file.flags),
+         .position_check = is_append ? PositionCheck::kNone
+                                     : mount.file_positions.RecordTransfer(transfer, file.flags),
          .kernel_size = mount.kernel_cache.GetSizeBounds(request.GetKernelInode(node_id)),
          .append_offsets = mount.kernel_cache.TakeAppendOffsets(file.fh),
          .expired_size = mount.kernel_cache.GetExpiredSize(request.GetKernelInode(node_id)),
@@ -78,7 +74,7 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
   const auto write = [&](WriteOptions part_options) {
     return WriteAndReply(request,
                          {kind, file.fh, request.GetThreadId(), MakeByteRange(offset, data.size())},
-                         transfer, data, std::move(part_options));
+                         data, std::move(part_options));
   };
   const Status status =
       co_await (file.writepage ? write(options)

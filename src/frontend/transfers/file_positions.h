@@ -5,29 +5,37 @@
 
 namespace diskbound {
 
+enum class PositionCheck : uint8_t {
+  kNone,
+  // The handle's first transfer in its direction, or one at offset 0.
+  kFirstTransfer,
+  // The transfer starts where the handle's previous call in that direction may have.
+  kRepeatedOffset,
+};
+
 // fuse_direct_IO() advances only a copy of the position, so the next transfer at the position
-// repeats the offset. The node sees no lseek(2), and so cannot substitute the intended offset.
+// repeats the offset. The node sees no lseek(2), and so cannot substitute the intended offset. An
+// inspection takes several times as long as a small transfer, so only some transfers get one.
 class FilePositions {
  public:
   FilePositions(TransferInspector& inspector, WorkerPool& workers);
 
-  // Returns whether `transfer` starts where the handle's previous call in that direction may have.
-  bool RecordTransfer(const Transfer& transfer, int open_flags);
+  PositionCheck RecordTransfer(const Transfer& transfer, int open_flags);
   // A transfer that has moved no data may be repeated, unless CheckExplicitOffset has refused it.
   void RecordResult(const Transfer& transfer, const Result<size_t>& size) {
     if (size.value_or(0) == 0 && !HasErrorCode(size, ESPIPE)) {
-      histories_.Erase(GetKey(transfer));
+      histories_.Insert(GetKey(transfer), {});
     }
   }
-  // For a repeated offset. Fails with ESPIPE if `transfer` uses the file position, and the process
-  // has done so through io_uring.
-  Task<Status> CheckExplicitOffset(Transfer transfer);
-  // Inspects the caller. The offset of a synchronous transfer may be repeated.
-  Task<> ForgetIfSynchronous(Transfer transfer);
+  // Fails with ESPIPE if io_uring has sent `transfer` at the file position, or has left that
+  // position behind. `extends_file` is for a write that exceeds the kernel's size.
+  Task<Status> CheckExplicitOffset(Transfer transfer, PositionCheck check,
+                                   bool extends_file = false);
 
  private:
   using Key = std::pair<FileHandle, bool>;
   struct History {
+    // Its size is 0 if its offset may be repeated.
     Transfer last;
     // The lowest offset at which the call of `last` may have started.
     uint64_t call_offset = 0;
@@ -42,6 +50,8 @@ class FilePositions {
   WorkerPool& workers_;
   // The open flags without which the kernel does not use fuse_direct_IO().
   int required_flags_;
+  // The kernel does advance the position after a write that extends the file.
+  bool is_advanced_by_extension_;
   BoundedCache<Key, History> histories_{kThreadHistorySize};
 };
 

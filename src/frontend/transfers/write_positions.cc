@@ -88,9 +88,10 @@ WritePositions::Resolver WritePositions::MakeResolver(const WriteRequest& reques
   } else {
     partial_appends_.Erase(request.node_id);
   }
-  // The refusal of a repeated offset includes the later parts of its call.
+  // A refusal by FilePositions includes the later parts of its call.
   std::optional<uint64_t>& repeated_call_end = GetHandleState(transfer.handle).repeated_call_end;
-  const bool may_be_refused = request.is_offset_repeated || repeated_call_end == transfer.offset;
+  const bool may_be_refused =
+      request.position_check != PositionCheck::kNone || repeated_call_end == transfer.offset;
   repeated_call_end =
       may_be_refused && transfer.HasMaxPageCount() ? std::optional(end_offset) : std::nullopt;
   if (!may_be_append && !may_be_refused && !request.has_append_mode) {
@@ -114,11 +115,14 @@ Task<Result<uint64_t>> WritePositions::ResolvePosition(WriteRequest request, boo
       status = {};
     }
   }
-  if (status && request.is_offset_repeated) {
-    status = co_await file_positions_.CheckExplicitOffset(transfer);
+  if (status && request.position_check != PositionCheck::kNone) {
+    status = co_await file_positions_.CheckExplicitOffset(
+        transfer, request.position_check, transfer.GetEndOffset() > request.kernel_size.max_size);
   }
-  Result<bool> is_append = status.map([] { return true; });
-  if (status && transfer.offset != file_size) {
+  Result<bool> is_append = status.map([&] { return transfer.offset == file_size; });
+  if (status && transfer.offset != file_size &&
+      (may_be_append || request.has_append_mode ||
+       request.position_check == PositionCheck::kRepeatedOffset)) {
     is_append = co_await IsAppend(request, may_be_append);
   }
   // The kernel would derive the file position from the watchdog's size. O_APPEND is exempt, because

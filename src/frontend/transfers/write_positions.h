@@ -22,7 +22,7 @@ class WritePositions {
     std::span<const uint8_t> data;
     bool has_append_mode = false;
     // The result of FilePositions::RecordTransfer.
-    bool is_offset_repeated = false;
+    PositionCheck position_check = PositionCheck::kNone;
     // When the request arrived.
     SizeBounds kernel_size;
     // The result of KernelCache::TakeAppendOffsets.

@@ -17,4 +17,10 @@
 - **Cause.** Only a handle's opener counted, and the search for holders skipped each process that it had cleared once.
 - **Fix.** A process that is older than a handle has the lost locks of all who have had it. A writeback searches all processes.
 - **Test.** `server_uses_descriptor_forwarded_by_holder` and `receiver_of_lost_lock_stores_to_cached_page`. All 7 cases fail without the fix.
-- **Left.** [One case needs a kernel change](writes-for-lock-holders.md#what-needs-a-kernel-change).
+
+## An inherited mapping
+
+- **Symptom.** A process inherited a mapping, received a lost lock, stored and unmapped. The store overwrote the successor's data.
+- **Fix.** The writeback [fails if a new holder may have inherited the mapping](writes-for-lock-holders.md#cases-with-a-harmless-twin).
+- **Test.** `receiver_of_lost_lock_unmaps_inherited_mapping`, which fails on 0.4.0.
+- **Cost.** After a lost lock is passed on, an unrelated program's next writeback can fail.

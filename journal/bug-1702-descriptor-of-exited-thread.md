@@ -15,4 +15,11 @@
 - **Fix.** Every open for writing records the ancestors, from a cache of each process's parent. The receiver also has the lost locks of
   the descriptor's earlier users, as in [bug 1501](bug-1501-passed-descriptors.md).
 - **Test.** `descriptor_of_exited_process`. Both cases fail without the fix.
-- **Left.** A receiver that started after the open [needs a kernel change](writes-for-lock-holders.md#what-needs-a-kernel-change).
+
+## A receiver that started after the open
+
+- **Fix.** [Every writer outside the opener's tree](writes-for-lock-holders.md#cases-with-a-harmless-twin) counts as a receiver, and so does an older process inside it.
+  An ancestor of a former user counts only for the locks that were open at that close, as in [bug 1703](bug-1703-daemon-detached-before-lock.md).
+- **Test.** `receiver_is_younger_than_descriptor`. All three cases fail on 0.4.0.
+- **Cost.** An orphan that shares a log with a holder gets `EIO` until the lost lock is closed. Each of a daemon's writes through an inherited
+  descriptor then searches all processes.

@@ -30,8 +30,8 @@ Only the chosen ones were built.
 | **Search all processes at each writeback, and read the closer's mappings at each FLUSH** | Chosen. A cleared process can receive a lost lock. To map the file, it needed a descriptor, which it still has or has closed. |
 | Fail every handle that a holder has | Jobs share a log that their parent has opened. |
 | **Fail the handles that a holder has opened** | Chosen. A daemon's opener exits, so an open for writing records its ancestors. |
-| Fail every writer outside the opener's tree if a holder has had the handle | It leaves no passed descriptor unchecked. But after `(job1 & job2 &) >log`, the loss of one job's lock would fail the other's log. |
-| **Do so if the writer is older than the handle** | Chosen. Such a process cannot have inherited the descriptor, so no job is refused for a shared log. FLUSH names each process that has closed one. |
+| **Fail every writer outside the opener's tree if a holder has had the handle** | Chosen since bug 1702. It leaves no passed descriptor unchecked. But after `(job1 & job2 &) >log`, the loss of one job's lock would fail the other's log. |
+| Do so if the writer is older than the handle | Release 0.4.0. Such a process cannot have inherited the descriptor, so no job is refused for a shared log. FLUSH names each process that has closed one. |
 | Apply only that rule to loop devices | It spares unrelated images, but misses a device that was attached before the lock or by a service. |
 | Refuse a loop device once a peer has written its file | The successor reads before it writes, so a stale write in between still corrupts the image. |
 | **Refuse all kernel threads on older handles** | Chosen. An unrelated image gets errors, as after a failure of its disk, and keeps its synced data. |
@@ -61,15 +61,18 @@ A writeback now searches all processes, so with a lost lock open a store and `ms
 Without one, every open for writing records the ancestors, and every FLUSH by another thread does. Both use one cache of each process's
 parent, so a thread that keeps opening files reads `/proc` once in 200 ms, where it used to do so at each open.
 
-## What needs a kernel change
+## Cases with a harmless twin
 
-Each case has a harmless twin that sends the same requests and shows the same in `/proc`. The node must accept the twin, because other
-processes are promised to keep working, so it accepts both.
+Each twin sends the same requests and shows the same in `/proc`. Release 0.4.0 accepted both, so that other processes kept working. The node
+now refuses both, because an error ends with the lost lock, and an overwrite does not.
 
-| case | twin | kernel change |
+| case | twin | rule |
 | --- | --- | --- |
-| The holder passes on a descriptor that no holder has opened, to a process that started after that open (1702). | That process has inherited the descriptor through a parent that has exited, and shares it with the holder as a log. `scm_detach_fds` and `dup_fd` both only take a reference to the file, and call no method of it. | Report the receipt of a descriptor. |
-| A process inherits a mapping without a descriptor, receives a lost lock, stores to a cached page and unmaps it (1501). | Its parent has stored. `fork` and `fuse_page_mkwrite` send no request, and `munmap` removes the mapping before `fuse_vma_close` writes the page back. | A request at the first store to a clean page. |
+| The holder passes on a descriptor that no holder has opened, to a process that started after that open (1702). | That process has inherited the descriptor through a parent that has exited, and shares it with the holder as a log. `scm_detach_fds` and `dup_fd` both only take a reference to the file. | Every writer that does not descend from the opener may have received its descriptor. |
+| A process inherits a mapping without a descriptor, receives a lost lock, stores to a cached page and unmaps it (1501). | Its parent has stored. `fork` and `fuse_page_mkwrite` send no request, and `munmap` removes the mapping before `fuse_vma_close` writes the page back. | A holder that no page read has inspected counts as a mapper if it has closed a descriptor of the file, or is younger than the open and has a lost lock that its parent lacks. |
+| [An orphan of the holder](orphans-of-lock-holders.md) (2440) | any other orphan of its age and cgroup | It counts as a holder. |
+
+One twin is still accepted: a descendant of the opener that is younger than the open. That is every job which shares its parent's log with a holder.
 
 A server that opens a file itself and writes what a holder has sent it is outside the rule, as [the manual](../docs/manual/posix.md#lost-locks) says.
 No filesystem or kernel can tell that write from one for another client: the difference is only in the server's memory.

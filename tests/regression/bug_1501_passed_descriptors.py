@@ -163,6 +163,8 @@ def check_daemon_of_holder(cluster, variant):
     write_file(other_path, b"older")
     channel = holder.run_call(start_daemon, catalog.path, catalog.lock, variant)
     placeholder = other.run_call(os.open, os.devnull, os.O_RDONLY)
+    # In the holder's session, its daemon could be the holder's.
+    other.run_call(os.setsid)
     other_channel = other.run_call(start_daemon, other_path, placeholder, variant)
     catalog.revoke_lock()
     holder.run_call(os.write, channel, b"x")
@@ -240,4 +242,32 @@ def check_receiver_of_lost_lock_stores_to_cached_page(cluster, variant):
     elif variant == "lock_closed":
         receiver.get_outcome(os.close, lock)
     reader.get_outcome(reader_mapping.sync_pages)
+    catalog.expect_successor_data()
+
+
+def fork_mapper(path, socket_path):
+    """Returns the id of a child that has a mapping of `path`, and has never had its descriptor."""
+    descriptor = os.open(path, os.O_RDWR)
+    mapping = map_and_load(descriptor)
+    os.close(descriptor)
+    mapping.load_bytes(0, 1)
+    process_id = os.fork()
+    if process_id == 0:
+        try:
+            receive_descriptor(socket_path)
+            mapping.store_bytes(0, b"stale")
+            mapping.unmap_pages()
+        finally:
+            os._exit(0)
+    return process_id
+
+
+@register_case()
+def check_receiver_of_lost_lock_unmaps_inherited_mapping(cluster):
+    catalog = LockedCatalog(cluster)
+    catalog.revoke_lock()
+    socket_path = f"{cluster.directory}/descriptors"
+    process_id = catalog.other.run_call(fork_mapper, catalog.path, socket_path)
+    catalog.holder.run_call(send_descriptor, socket_path, catalog.lock)
+    expect_equal(catalog.other.run_call(os.waitpid, process_id, 0)[1], 0, "the child's status")
     catalog.expect_successor_data()

@@ -5,7 +5,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bug_1501_passed_descriptors import change_file, pass_descriptor
+from bug_1501_passed_descriptors import LockedCatalog, change_file, pass_descriptor
 from harness import expect_equal, read_file, register_case, write_file
 from lock_calls import open_locked_file, revoke_locks
 from system_calls import PAGE_SIZE
@@ -57,3 +57,22 @@ def check_descriptor_of_exited_process(cluster, variant):
     outcome = receiver.get_outcome(change_file, descriptor, variant)
     contents = read_file(f"{peer}/catalog").rstrip()
     expect_equal((outcome, contents), ("EIO", b"newer"), f"the {variant} and the catalog")
+
+
+@register_case("pwrite", "store", "kept_by_holder")
+def check_receiver_is_younger_than_descriptor(cluster, variant):
+    catalog = LockedCatalog(cluster)
+    holder, opener = catalog.holder, catalog.other
+    original = opener.run_call(os.open, catalog.path, os.O_RDWR)
+    forwarded = pass_descriptor(opener, holder, original)
+    os.unlink(f"{cluster.directory}/descriptors")
+    # Start times have a resolution of 10 ms.
+    time.sleep(0.02)
+    receiver = cluster.start_client()
+    descriptor = pass_descriptor(holder, receiver, forwarded)
+    if variant != "kept_by_holder":
+        holder.run_call(os.close, forwarded)
+    catalog.revoke_lock()
+    method = "store" if variant == "store" else "pwrite"
+    expect_equal(receiver.get_outcome(change_file, descriptor, method), "EIO", method)
+    catalog.expect_successor_data()

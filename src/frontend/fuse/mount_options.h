@@ -16,6 +16,8 @@ struct MountOptions {
   std::string device_location;
   std::string mount_point;
   std::string node_name;
+  // BlockDevice::GetLunId, which RunNode sets.
+  uint64_t lun_id = 0;
   // How long a call waits for a device that does not answer. The default depends on the device.
   std::optional<std::chrono::nanoseconds> io_timeout;
   // Saves the commands of repeated reads and locks. Off, because a pause that the clock misses

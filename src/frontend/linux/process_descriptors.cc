@@ -10,7 +10,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <iterator>
 #include <ranges>
+#include <sstream>
 
 #include "base/text_file.h"
 
@@ -31,6 +33,16 @@ uint64_t ParseField(std::string_view text, std::string_view name, int base = 10)
   return position == std::string_view::npos
              ? 0
              : ParseLeadingNumber(text.substr(position + prefix.size()), base);
+}
+
+// Returns the rest of the first line that starts with `prefix`, or "".
+std::string_view FindLineValue(std::string_view text, std::string_view prefix) {
+  for (const auto line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    if (const std::string_view view(line.data(), line.size()); view.starts_with(prefix)) {
+      return view.substr(prefix.size());
+    }
+  }
+  return {};
 }
 
 std::string ReadProcessFile(pid_t process_id, std::string_view name) {
@@ -107,7 +119,33 @@ std::vector<pid_t> ListAncestry(pid_t thread_id) {
 ProcessIds ReadProcessIds(pid_t thread_id) {
   const std::string status = ReadProcessFile(thread_id, "status");
   return {static_cast<pid_t>(ParseField(status, "Tgid")),
-          static_cast<pid_t>(ParseField(status, "PPid"))};
+          static_cast<pid_t>(ParseField(status, "PPid")),
+          static_cast<pid_t>(ParseField(status, "NSsid")),
+          static_cast<pid_t>(ParseField(status, "NSpgid")),
+          FindLineValue(status, "NStgid:").ends_with("\t1")};
+}
+
+std::optional<std::vector<pid_t>> ListChildren(pid_t process_id) {
+  if (access("/proc/thread-self/children", F_OK) != 0) {
+    return std::nullopt;
+  }
+  std::vector<pid_t> child_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    std::istringstream text(ReadTextFile(entry->path() / "children").value_or(""));
+    child_ids.insert(child_ids.end(), std::istream_iterator<pid_t>(text), {});
+  }
+  return child_ids;
+}
+
+pid_t ReadLastProcessId() {
+  const std::string text = ReadTextFile("/proc/loadavg").value_or("");
+  return static_cast<pid_t>(ParseLeadingNumber(text.substr(text.rfind(' ') + 1)));
+}
+
+std::string ReadCgroupPath(pid_t thread_id) {
+  return std::string(FindLineValue(ReadProcessFile(thread_id, "cgroup"), "0::"));
 }
 
 bool HasThread(pid_t process_id, pid_t thread_id) {
@@ -122,7 +160,8 @@ bool HasDescriptorTable(pid_t thread_id) {
 pid_t ReadProcessId(pid_t thread_id) { return ReadProcessIds(thread_id).process_id; }
 
 ProcessStart ReadProcessStart(pid_t thread_id) {
-  // Of `starttime`, counted from the end of the command's name.
+  // Of `tty_nr` and `starttime`, counted from the end of the command's name.
+  constexpr size_t kTerminalIndex = 5;
   constexpr size_t kStartTimeIndex = 20;
   const pid_t process_id = ReadProcessId(thread_id);
   const std::string text = ReadProcessFile(process_id, "stat");
@@ -130,8 +169,10 @@ ProcessStart ReadProcessStart(pid_t thread_id) {
   if (fields.size() <= kStartTimeIndex) {
     return {};
   }
-  return {process_id, std::chrono::milliseconds(ParseLeadingNumber(fields[kStartTimeIndex]) * 1000 /
-                                                sysconf(_SC_CLK_TCK))};
+  return {process_id,
+          std::chrono::milliseconds(ParseLeadingNumber(fields[kStartTimeIndex]) * 1000 /
+                                    sysconf(_SC_CLK_TCK)),
+          fields[kTerminalIndex] != "0"};
 }
 
 std::chrono::milliseconds ReadProcessClock() {

@@ -31,9 +31,19 @@ std::vector<pid_t> ListAncestry(pid_t thread_id);
 struct ProcessIds {
   pid_t process_id = 0;
   pid_t parent_id = 0;
+  pid_t session_id = 0;
+  pid_t group_id = 0;
+  // The process has the id 1 in its own PID namespace.
+  bool is_namespace_init = false;
 };
-// Both are 0 if the thread does not exist.
+// All are 0 if the thread does not exist.
 ProcessIds ReadProcessIds(pid_t thread_id);
+// Returns the children of all threads, or nothing if the kernel does not list them.
+std::optional<std::vector<pid_t>> ListChildren(pid_t process_id);
+// Returns the id that the kernel has last given to a process or thread.
+pid_t ReadLastProcessId();
+// Returns the thread's path in the unified hierarchy, or "" if it has none.
+std::string ReadCgroupPath(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
 // False once the thread has begun to exit, from when /proc shows no descriptors of it.
@@ -45,6 +55,7 @@ struct ProcessStart {
   pid_t process_id = 0;
   // Since the boot.
   std::chrono::milliseconds time{};
+  bool has_terminal = false;
 };
 // Blocks while the process is in execve(2).
 ProcessStart ReadProcessStart(pid_t thread_id);

@@ -185,6 +185,7 @@ Status JoinAndServe(MountOptions options, EventLog& event_log,
                     const std::function<void()>& report_mounted) {
   std::signal(SIGPIPE, SIG_IGN);
   ASSIGN_OR_RETURN(options.mount_point, ResolveMountPoint(options.mount_point));
+  FindOwnReaper();
   ASSIGN_OR_RETURN(const HelperConnection helper_connection, HelperProcess::Start());
   RetainMountNamespace();
   thread_block_cache.EnableHugePages();
@@ -192,7 +193,7 @@ Status JoinAndServe(MountOptions options, EventLog& event_log,
   RETURN_IF_ERROR(RequireSupportedHost(options));
   // Joining the cluster voids the keys of this node's previous mounts.
   InvalidateOrphanedPages(
-      LockRegistry(superblock.volume_key, options.node_name, "").ListEndedMountDevices(),
+      LockRegistry(superblock.volume_key, options.node_name).ListEndedMountDevices(),
       LogTerminatedMapper);
 
   RaiseDescriptorLimit();
@@ -208,6 +209,7 @@ Status JoinAndServe(MountOptions options, EventLog& event_log,
                    loop.Run(OpenDevice(loop, {.location = options.device_location,
                                               .initiator_name = options.node_name,
                                               .command_timeout = timing.command_timeout})));
+  options.lun_id = device->GetLunId();
   const bool is_snapshot = IsReadOnly(options) && loop.Run(IsWriteProtected(loop, *device));
   SnapshotDevice snapshot(loop, *device, superblock);
   Filesystem filesystem(loop, is_snapshot ? snapshot : *device, host, options.node_name,

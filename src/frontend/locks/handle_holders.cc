@@ -30,10 +30,11 @@ bool IsAmbiguous(const HandleUsers& users, bool has_failed) {
 
 }  // namespace
 
-void HandleHolders::Attach(std::optional<std::string> device, std::string_view node_name) {
+void HandleHolders::Attach(std::optional<std::string> device, std::string_view node_name,
+                           uint64_t lun_id) {
   device_ = std::move(device);
   registry_ = std::make_unique<LockRegistry>(filesystem_.GetSuperblock().volume_key, node_name,
-                                             device_.value_or(""));
+                                             device_.value_or(""), lun_id);
   previous_mounts_ = registry_->LoadPreviousMounts();
   // A lock request repeats this, and reports the error.
   std::ignore = registry_->CreateFile();
@@ -59,6 +60,7 @@ Task<> HandleHolders::WatchPreviousMounts() {
 
 void HandleHolders::RecordOpen(KernelInode inode, FileHandle handle, pid_t thread_id, int flags) {
   users_[{inode.id, handle}] = {.opener = thread_id, .locker = thread_id, .node_id = inode.node_id};
+  newest_handle_ = std::max(newest_handle_, handle);
   std::ignore = UpdateRegistry(inode.id, handle);
   if (const int access_mode = flags & O_ACCMODE; access_mode != O_RDONLY) {
     writable_handles_[{inode.id, handle}] = {.mappable_node_id =
@@ -74,7 +76,8 @@ Task<HandleHolders::InheritanceCheck> HandleHolders::CheckInheritance(InodeId fi
                                                         !registry_->HasEntry(first->first.second)) {
     co_return check;
   }
-  LostLockInspection inspection = {.device = device_, .handles = ListHandles(file)};
+  LostLockInspection inspection = {
+      .device = device_, .handles = ListHandles(file), .counts_orphans = false};
   const bool has_lost_lock =
       std::ranges::any_of(inspection.handles, &InspectedHandle::has_lost_lock);
   for (InspectedHandle& handle : inspection.handles) {
@@ -115,7 +118,27 @@ void HandleHolders::SetInheritedLock(InodeId file, FileHandle handle,
       std::max(check.result, has_newer_lock ? InheritedLock::kUnknown : InheritedLock::kNone);
 }
 
+Task<LockOrigin> HandleHolders::GetRecentOrigin(pid_t locker_id, pid_t opener_id) {
+  ExpireRecentProcesses();
+  const std::pair ids(locker_id, opener_id);
+  if (const auto entry = recent_origins_.find(ids); entry != recent_origins_.end()) {
+    co_return entry->second;
+  }
+  // A child can wait in execve(2) for this node, which can wait for a failed peer.
+  constexpr Duration kOriginReadTimeout = std::chrono::milliseconds(100);
+  std::function<LockOrigin()> read = std::bind_front(ReadLockOrigin, locker_id, opener_id);
+  const std::optional<LockOrigin> origin =
+      co_await inspector_.RunFunction(std::move(read), kOriginReadTimeout);
+  co_return recent_origins_[ids] = origin ? *origin : ReadLockOriginWithoutTime(locker_id);
+}
+
 Task<> HandleHolders::RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id) {
+  if (!users_.at({file, handle}).origin.IsKnown()) {
+    const LockOrigin origin = co_await GetRecentOrigin(thread_id, users_.at({file, handle}).opener);
+    if (LockOrigin& recorded = users_.at({file, handle}).origin; !recorded.IsKnown()) {
+      recorded = origin;
+    }
+  }
   pid_t& locker = users_.at({file, handle}).locker;
   if (std::exchange(locker, thread_id) != thread_id) {
     ReplaceThreadByProcess(locker);
@@ -158,7 +181,7 @@ Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
     }
     RETURN_IF_ERROR(registry_->SetEntry(
         key.second, {file.block.GetValue(), users.opener, users.locker, has_lock ? 1U : 0U,
-                     IsAmbiguous(users, /*has_failed=*/true) ? 1U : 0U}));
+                     IsAmbiguous(users, /*has_failed=*/true) ? 1U : 0U, users.origin}));
   }
   return {};
 }

@@ -36,7 +36,7 @@ class HandleHolders {
       : runtime_(loop), filesystem_(filesystem), cache_(cache), inspector_(loop) {}
 
   // `device` is the mount's, as FindMountDevice returns it. Must precede all requests.
-  void Attach(std::optional<std::string> device, std::string_view node_name);
+  void Attach(std::optional<std::string> device, std::string_view node_name, uint64_t lun_id);
   [[nodiscard]] const std::optional<std::string>& GetDevice() const { return device_; }
   // Whether a process may still have a locked file of one of this node's previous mounts open.
   [[nodiscard]] bool HasPreviousMounts() const { return !previous_mounts_.empty(); }
@@ -79,16 +79,19 @@ class HandleHolders {
     // Of the kernel inode, if the handle has O_RDWR, as a shared writable mapping requires. Else 0.
     uint64_t mappable_node_id = 0;
     OpenerState opener;
-    // The other processes that have closed a descriptor of the handle, and their ancestors.
-    std::set<pid_t> former_user_ids;
+    // The other processes that have closed a descriptor of the handle, and their ancestors. Each
+    // has the mount's newest handle at that time.
+    std::map<pid_t, FileHandle> former_users;
     // Those of them that have closed one themselves.
     std::set<pid_t> closer_ids;
-    // The size of `former_user_ids` at which exited processes are removed from both.
+    // The size of `former_users` at which exited processes are removed from both.
     size_t prune_threshold = 0;
     // The processes that were seen to map the file while a lost lock was open.
     std::set<pid_t> mapper_ids;
     // The lost locks whose holders may have stored to a page of the kernel inode.
     LostLockSet mapper_locks;
+    // The holders that a page read has inspected for mappings.
+    std::set<pid_t> inspected_holder_ids;
   };
   // A write, and the state of the mount at its arrival.
   struct WriteArrival {
@@ -114,6 +117,9 @@ class HandleHolders {
                                   Duration timeout = Duration::max());
   Task<LostLockSet> FindLostLocksOfTransfer(pid_t thread_id, HandleKey handle,
                                             std::vector<pid_t> related_ids = {});
+  void ExpireRecentProcesses();
+  // Runs ReadLockOrigin, unless a cache has an earlier result.
+  Task<LockOrigin> GetRecentOrigin(pid_t locker_id, pid_t opener_id);
   // Returns the thread's process and its ancestors, from a cache.
   std::vector<pid_t> GetRecentAncestry(pid_t thread_id);
   // Returns the lost locks that `thread_id`, which may be 0, has as a user of `handle`.
@@ -121,16 +127,19 @@ class HandleHolders {
   // If `thread_id` has received its descriptor of `handle`, returns the lost locks of the processes
   // that have or have had one.
   Task<LostLockSet> FindLocksOfSenders(pid_t thread_id, HandleKey handle);
+  Task<LostLockSet> FindLocksOfFormerUsers(HandleKey handle);
   Task<bool> MayWriterHaveLostLock(WriteArrival arrival);
   Task<bool> IsKernelThread(pid_t thread_id);
   // The pointers are valid until the next suspension.
   std::vector<WritableHandle*> ListMappableHandles(KernelInode inode);
   // Returns the holders of all lost locks, or nothing after a timeout.
   Task<std::optional<std::map<pid_t, LostLockSet>>> ScanHolders(ScanScope scope);
-  // Returns the lost locks of the holders for which `predicate`, which may block, is true.
-  Task<LostLockSet> FindLocksOfHolders(ScanScope scope, std::function<bool(pid_t)> predicate);
-  // Returns the lost locks whose holders can store to `file`.
-  Task<LostLockSet> FindLocksOfMappers(ScanScope scope, InodeId file);
+  // Returns the lost locks of the holders for which `predicate`, which may block, is true. Adds all
+  // holders to `holder_ids`.
+  Task<LostLockSet> FindLocksOfHolders(ScanScope scope, std::function<bool(pid_t)> predicate,
+                                       std::set<pid_t>* holder_ids = nullptr);
+  // Returns the lost locks whose holders can store to `inode`, or may have done so and unmapped it.
+  Task<LostLockSet> FindLocksOfMappers(KernelInode inode);
   // Has the stores that may rely on `lost_lock` refused while that still counts as lost.
   Task<> WriteBackDependentPages(FileHandle lost_lock);
   // Removes each previous mount once no process has one of its locked files open.
@@ -147,7 +156,10 @@ class HandleHolders {
   uint64_t lock_gain_count_ = 0;
   std::map<HandleKey, WritableHandle> writable_handles_;
   std::map<pid_t, ProcessIds> recent_process_ids_;
+  // By the ids of the locker and the opener.
+  std::map<std::pair<pid_t, pid_t>, LockOrigin> recent_origins_;
   Instant ancestry_expiry_time_{};
+  FileHandle newest_handle_ = 0;
   // The processes in which the last scan found none of the lost locks of `scanned_handles_`.
   ProcessInodes other_processes_;
   std::vector<InspectedHandle> scanned_handles_;

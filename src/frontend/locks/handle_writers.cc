@@ -29,27 +29,43 @@ std::vector<pid_t> OmitAncestors(std::vector<pid_t> ancestry) {
   return ancestry;
 }
 
-// Whether the thread's process, or an ancestor below the opener, has had a descriptor of the handle
-// although it is older than the handle.
-bool HasReceivedDescriptor(pid_t thread_id, const HandleHolders::OpenerState& opener,
-                           const std::function<bool(pid_t)>& has_had_descriptor) {
+// Whether the thread's process, or an ancestor, may have received a descriptor of the handle. Below
+// the opener, only a process that is older than the handle counts: the others inherit it.
+bool MayHaveReceivedDescriptor(pid_t thread_id, const HandleHolders::OpenerState& opener,
+                               const std::function<bool(pid_t)>& has_had_descriptor) {
   const std::vector<pid_t> ancestry = ListAncestry(ReadProcessId(thread_id));
-  return !opener.ancestry.empty() && std::ranges::count(ancestry, opener.ancestry.front()) == 0 &&
-         std::ranges::any_of(ancestry, [&](pid_t id) {
+  if (opener.ancestry.empty()) {
+    return false;
+  }
+  const auto opener_position = std::ranges::find(ancestry, opener.ancestry.front());
+  return opener_position == ancestry.end() ||
+         std::any_of(ancestry.begin(), opener_position, [&](pid_t id) {
            const ProcessStart start = ReadProcessStart(id);
            return start.process_id != 0 && start.time < opener.open_time && has_had_descriptor(id);
          });
 }
 
+// Whether the process has the descriptor of a lost lock that its parent lacks.
+bool MayHaveReceivedLock(const LostLockInspection& inspection, pid_t process_id) {
+  const LostLockInspection descriptors = inspection.OmitOrphans();
+  return descriptors.FindLostLocks(0, {process_id}) !=
+         descriptors.FindLostLocks(0, {ReadProcessIds(process_id).parent_id});
+}
+
 }  // namespace
 
-std::vector<pid_t> HandleHolders::GetRecentAncestry(pid_t thread_id) {
+void HandleHolders::ExpireRecentProcesses() {
   // Short enough that no thread id is reused meanwhile.
   constexpr Duration kMaxAncestryAge = std::chrono::milliseconds(200);
   if (runtime_.Now() >= ancestry_expiry_time_) {
     recent_process_ids_.clear();
+    recent_origins_.clear();
     ancestry_expiry_time_ = runtime_.Now() + kMaxAncestryAge;
   }
+}
+
+std::vector<pid_t> HandleHolders::GetRecentAncestry(pid_t thread_id) {
+  ExpireRecentProcesses();
   std::vector<pid_t> ancestry;
   // A process id that is reused during the walk could form a cycle.
   for (pid_t id = thread_id; id != 0 && std::ranges::count(ancestry, id) == 0;) {
@@ -90,15 +106,18 @@ void HandleHolders::RecordFormerUser(HandleKey handle, pid_t thread_id) {
     return;
   }
   WritableHandle& writable = entry->second;
-  if (writable.former_user_ids.size() >= std::max(writable.prune_threshold, kMinPruneThreshold)) {
-    std::erase_if(writable.former_user_ids, [](pid_t id) { return ReadProcessId(id) == 0; });
+  if (writable.former_users.size() >= std::max(writable.prune_threshold, kMinPruneThreshold)) {
+    std::erase_if(writable.former_users,
+                  [](const auto& user) { return ReadProcessId(user.first) == 0; });
     std::erase_if(writable.closer_ids,
-                  [&](pid_t id) { return !writable.former_user_ids.contains(id); });
-    writable.prune_threshold = 2 * writable.former_user_ids.size();
+                  [&](pid_t id) { return !writable.former_users.contains(id); });
+    writable.prune_threshold = 2 * writable.former_users.size();
   }
   const std::vector<pid_t> ancestry = GetRecentAncestry(thread_id);
   writable.closer_ids.insert(ancestry.front());
-  writable.former_user_ids.insert(ancestry.begin(), ancestry.end());
+  for (const pid_t id : ancestry) {
+    writable.former_users[id] = newest_handle_;
+  }
 }
 
 Task<> HandleHolders::RecordMappings(HandleKey handle, pid_t thread_id) {
@@ -149,20 +168,36 @@ Task<LostLockSet> HandleHolders::FindLocksOfSenders(pid_t thread_id, HandleKey h
     return descriptors && !descriptors->empty();
   };
   std::function<bool()> inspect = [=] {
-    return HasReceivedDescriptor(thread_id, writable.opener, [&](pid_t id) {
+    return MayHaveReceivedDescriptor(thread_id, writable.opener, [&](pid_t id) {
       return writable.closer_ids.contains(id) || has_descriptor(id);
     });
   };
-  if (!(co_await inspector_.RunFunction(std::move(inspect))).value_or(false)) {
+  if (!(co_await inspector_.RunFunction(std::move(inspect))).value_or(true)) {
     co_return LostLockSet();
   }
   // In this order, because a holder can close its descriptor meanwhile.
   LostLockSet lost_locks = co_await FindLocksOfHolders(ScanScope::kAllProcesses, has_descriptor);
-  if (const auto current = writable_handles_.find(handle); current != writable_handles_.end()) {
-    const std::set<pid_t>& ids = current->second.former_user_ids;
-    std::vector<pid_t> related_ids(ids.begin(), ids.end());
-    lost_locks.merge(
-        co_await FindLostLocks(/*thread_id=*/0, std::move(related_ids), kPageInspectionTimeout));
+  lost_locks.merge(co_await FindLocksOfFormerUsers(handle));
+  co_return lost_locks;
+}
+
+Task<LostLockSet> HandleHolders::FindLocksOfFormerUsers(HandleKey handle) {
+  LostLockSet lost_locks;
+  const auto entry = writable_handles_.find(handle);
+  if (entry == writable_handles_.end()) {
+    co_return lost_locks;
+  }
+  // An ancestor of a closer counts only for the locks that were open at that time.
+  std::map<FileHandle, std::vector<pid_t>> ids_by_newest_handle;
+  for (const auto& [id, newest_handle] : entry->second.former_users) {
+    const bool is_closer = entry->second.closer_ids.contains(id);
+    ids_by_newest_handle[is_closer ? kPreviousMountHandle : newest_handle].push_back(id);
+  }
+  for (auto& [newest_handle, ids] : ids_by_newest_handle) {
+    LostLockSet locks =
+        co_await FindLostLocks(/*thread_id=*/0, std::move(ids), kPageInspectionTimeout);
+    RemoveNewerLocks(locks, newest_handle);
+    lost_locks.merge(locks);
   }
   co_return lost_locks;
 }
@@ -275,13 +310,17 @@ Task<std::optional<std::map<pid_t, LostLockSet>>> HandleHolders::ScanHolders(Sca
 }
 
 Task<LostLockSet> HandleHolders::FindLocksOfHolders(ScanScope scope,
-                                                    std::function<bool(pid_t)> predicate) {
+                                                    std::function<bool(pid_t)> predicate,
+                                                    std::set<pid_t>* holder_ids) {
   auto holders = co_await ScanHolders(scope);
   if (!holders) {
     co_return ListLostLocks();
   }
   LostLockSet matching_locks;
   for (auto& [process_id, lost_locks] : *holders) {
+    if (holder_ids != nullptr) {
+      holder_ids->insert(process_id);
+    }
     std::function<bool()> inspect = std::bind_front(predicate, process_id);
     // The timeout ends a deadlock with a page fault of that process.
     if ((co_await inspector_.RunFunction(std::move(inspect))).value_or(true)) {
@@ -291,9 +330,22 @@ Task<LostLockSet> HandleHolders::FindLocksOfHolders(ScanScope scope,
   co_return matching_locks;
 }
 
-Task<LostLockSet> HandleHolders::FindLocksOfMappers(ScanScope scope, InodeId file) {
-  return FindLocksOfHolders(scope, [device = device_, file](pid_t process_id) {
-    return MayStoreToFile(process_id, device, file.block.GetValue());
+Task<LostLockSet> HandleHolders::FindLocksOfMappers(KernelInode inode) {
+  std::set<pid_t> inspected_ids;
+  std::set<pid_t> closer_ids;
+  auto open_time = std::chrono::milliseconds::max();
+  for (const WritableHandle* const handle : ListMappableHandles(inode)) {
+    inspected_ids.insert(handle->inspected_holder_ids.begin(), handle->inspected_holder_ids.end());
+    closer_ids.insert(handle->closer_ids.begin(), handle->closer_ids.end());
+    open_time = std::min(open_time, handle->opener.open_time);
+  }
+  // munmap(2) hides a mapping before its writeback. So a process that has become a holder since the
+  // page reads counts if it has had a descriptor of the file, or can have inherited a mapping.
+  return FindLocksOfHolders(ScanScope::kAllProcesses, [=, inspection = MakeInspection()](pid_t id) {
+    return MayStoreToFile(id, inspection.device, inode.id.block.GetValue()) ||
+           (!inspected_ids.contains(id) &&
+            (closer_ids.contains(id) ||
+             (MayHaveReceivedLock(inspection, id) && ReadProcessStart(id).time >= open_time)));
   });
 }
 
@@ -305,7 +357,12 @@ Task<> HandleHolders::InspectMappers(KernelInode inode, FileHandle read_handle, 
   if (lost_locks.empty() || std::ranges::all_of(ListMappableHandles(inode), has_all_locks)) {
     co_return;
   }
-  LostLockSet mapper_locks = co_await FindLocksOfMappers(ScanScope::kUnclearedProcesses, inode.id);
+  std::function<bool(pid_t)> may_store = [device = device_, inode](pid_t process_id) {
+    return MayStoreToFile(process_id, device, inode.id.block.GetValue());
+  };
+  std::set<pid_t> holder_ids;
+  LostLockSet mapper_locks = co_await FindLocksOfHolders(ScanScope::kUnclearedProcesses,
+                                                         std::move(may_store), &holder_ids);
   // The scan omits a reader that cannot be inspected, or that has received a lost lock since.
   if (const auto entry = writable_handles_.find({inode.id, read_handle});
       entry != writable_handles_.end()) {
@@ -314,6 +371,7 @@ Task<> HandleHolders::InspectMappers(KernelInode inode, FileHandle read_handle, 
   }
   for (WritableHandle* const handle : ListMappableHandles(inode)) {
     handle->mapper_locks.insert(mapper_locks.begin(), mapper_locks.end());
+    handle->inspected_holder_ids = holder_ids;
   }
 }
 
@@ -333,6 +391,9 @@ Task<bool> HandleHolders::MayMapperHaveLostLock(KernelInode inode) {
     mapper_ids.insert(handle.mapper_ids.begin(), handle.mapper_ids.end());
     handles.push_back(entry->first);
   }
+  if (!(co_await FindLocksOfMappers(inode)).empty()) {
+    co_return true;
+  }
   for (const HandleKey& handle : handles) {
     if (!(co_await FindLocksOfUser(/*thread_id=*/0, handle)).empty()) {
       co_return true;
@@ -340,11 +401,9 @@ Task<bool> HandleHolders::MayMapperHaveLostLock(KernelInode inode) {
   }
   // A process can receive the descriptor of a lost lock after the last page read.
   std::vector<pid_t> related_ids(mapper_ids.begin(), mapper_ids.end());
-  if (!(co_await FindLostLocks(/*thread_id=*/0, std::move(related_ids), kPageInspectionTimeout))
-           .empty()) {
-    co_return true;
-  }
-  co_return !(co_await FindLocksOfMappers(ScanScope::kAllProcesses, inode.id)).empty();
+  co_return !(
+      co_await FindLostLocks(/*thread_id=*/0, std::move(related_ids), kPageInspectionTimeout))
+      .empty();
 }
 
 Task<> HandleHolders::WriteBackDependentPages(FileHandle lost_lock) {

@@ -15,7 +15,8 @@ namespace diskbound {
 namespace {
 
 constexpr std::string_view kRegistryDirectory = "/dev/shm";
-// A file's name is PREFIX.NODE_HASH.DEVICE.VOLUME_HASH-RANDOM, so that no other user can occupy it.
+// A file's name is PREFIX.NODE_HASH.DEVICE.VOLUME_HASH-LUN_ID-RANDOM, so that no other user can
+// occupy it.
 constexpr std::string_view kRegistryPrefix = "diskbound-locks";
 // The file of a mount becomes read-only once its pages have been invalidated for the last time.
 constexpr mode_t kInvalidatedPagesMode = S_IRUSR;
@@ -45,15 +46,21 @@ bool HasRegistryOwnerEnded(const std::filesystem::path& path) {
 }
 
 std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::path& path) {
+  constexpr size_t kShortEntrySize = offsetof(LockRegistry::Entry, origin);
+  // So release 0.4.0 finds each entry of a newer file.
+  static_assert(sizeof(LockRegistry::Entry) % kShortEntrySize == 0);
+  static_assert(std::has_unique_object_representations_v<LockRegistry::Entry>);
+  const bool has_lun_id = std::ranges::count(path.extension().native(), '-') > 1;
+  const size_t entry_size = has_lun_id ? sizeof(LockRegistry::Entry) : kShortEntrySize;
   const std::string contents = ReadTextFile(path).value_or("");
   std::vector<InspectedHandle> handles;
   std::set<uint64_t> locked_files;
   LockRegistry::Entry entry;
-  for (size_t offset = 0; offset + sizeof(entry) <= contents.size(); offset += sizeof(entry)) {
-    std::memcpy(&entry, &contents[offset], sizeof(entry));
+  for (size_t offset = 0; offset + entry_size <= contents.size(); offset += entry_size) {
+    std::memcpy(&entry, &contents[offset], entry_size);
     handles.push_back({entry.inode_number,
                        entry.has_lock != 0,
-                       {entry.opener, entry.locker},
+                       {.opener = entry.opener, .locker = entry.locker, .origin = entry.origin},
                        kPreviousMountHandle,
                        entry.is_ambiguous != 0});
     if (entry.has_lock != 0) {
@@ -68,8 +75,10 @@ std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::pat
 
 }  // namespace
 
-LockRegistry::LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device)
+LockRegistry::LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device,
+                           uint64_t lun_id)
     : volume_hash_(HashRegistryName(kRegistryPrefix, volume_key)),
+      lun_prefix_(fmt::format("{}-{:016x}", volume_hash_, lun_id)),
       node_hash_(HashRegistryName(node_name, volume_key)),
       device_(std::move(device)) {}
 
@@ -94,12 +103,13 @@ std::vector<PreviousMount> LockRegistry::LoadPreviousMounts() const {
     }
     if (parts[2] == device_) {
       unlink(path.c_str());
-    } else if (parts[1] == node_hash_) {
-      mounts.push_back({path, parts[2], ReadHandlesOfLockedFiles(path)});
-    } else if (parts[3].starts_with(volume_hash_)) {
-      // In this order, because a starting node creates its empty list before it takes the flock.
+      continue;
+    }
+    const bool has_node_name = parts[1] == node_hash_;
+    if ((has_node_name && parts[3].starts_with(lun_prefix_)) ||
+        (parts[3].starts_with(volume_hash_) && HasRegistryOwnerEnded(path))) {
       std::vector<InspectedHandle> handles = ReadHandlesOfLockedFiles(path);
-      if (!handles.empty() && HasRegistryOwnerEnded(path)) {
+      if (has_node_name || !handles.empty()) {
         mounts.push_back({path, parts[2], std::move(handles)});
       }
     }
@@ -134,12 +144,22 @@ Status LockRegistry::CreateFile() {
   if (descriptor_ >= 0) {
     return {};
   }
-  path_ = fmt::format("{}/{}.{}.{}.{}-XXXXXX", kRegistryDirectory, kRegistryPrefix, node_hash_,
-                      device_, volume_hash_);
-  descriptor_ = mkostemp(path_.data(), O_CLOEXEC);
-  if (descriptor_ < 0 || flock(descriptor_, LOCK_EX) != 0) {
+  // Without its flock, the file would look like that of an ended mount.
+  constexpr std::string_view kSuffix = ".new";
+  std::string new_path = fmt::format("{}/{}.{}.{}.{}-XXXXXX{}", kRegistryDirectory, kRegistryPrefix,
+                                     node_hash_, device_, lun_prefix_, kSuffix);
+  const int descriptor = mkostemps(new_path.data(), kSuffix.size(), O_CLOEXEC);
+  path_ = new_path.substr(0, new_path.size() - kSuffix.size());
+  if (descriptor < 0) {
     return MakeSystemError("create", path_);
   }
+  if (flock(descriptor, LOCK_EX) != 0 || rename(new_path.c_str(), path_.c_str()) != 0) {
+    const Status status = MakeSystemError("create", path_);
+    unlink(new_path.c_str());
+    close(descriptor);
+    return status;
+  }
+  descriptor_ = descriptor;
   return {};
 }
 

@@ -23,18 +23,23 @@ class LockRegistry {
     // Each is 0 or 1, without padding.
     uint32_t has_lock = 0;
     uint32_t is_ambiguous = 0;
+    // Release 0.4.0 stored only the fields above, in a file whose name has no LUN id.
+    LockOrigin origin{};
   };
 
-  // `device` is the mount's, as FindMountDevice returns it.
-  LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device);
+  // `device` is the mount's, as FindMountDevice returns it. `lun_id` is from BlockDevice::GetLunId.
+  LockRegistry(uint64_t volume_key, std::string_view node_name, std::string device = "",
+               uint64_t lun_id = 0);
   LockRegistry(const LockRegistry&) = delete;
   LockRegistry& operator=(const LockRegistry&) = delete;
   // Removes the file unless it lists a lock.
   ~LockRegistry();
 
-  // Returns the mounts with this node name, and the volume's ended mounts that list a lock.
-  // Also removes the lists of earlier mounts with this mount's device number, which the kernel
-  // reuses only after their last descriptor has been closed. Must precede SetEntry.
+  // Returns the volume's ended mounts that have this node name or list a lock, and the running
+  // ones with this node name and LUN. A running mount of a copy of the LUN keeps its locks. An
+  // ended one counts, because a LUN's id can change with its address. Also removes the lists of
+  // earlier mounts with this mount's device number, which the kernel reuses only after their last
+  // descriptor has been closed. Must precede SetEntry.
   [[nodiscard]] std::vector<PreviousMount> LoadPreviousMounts() const;
   // Returns the devices of those previous mounts whose node process has ended, unless
   // RecordInvalidatedPages has been called for them.
@@ -52,8 +57,9 @@ class LockRegistry {
  private:
   Status WriteEntry(size_t index, const Entry& entry);
 
-  // The parts of the file's name that identify the volume, the node and the mount.
+  // The parts of the file's name that identify the volume, the LUN, the node and the mount.
   const std::string volume_hash_;
+  const std::string lun_prefix_;
   const std::string node_hash_;
   const std::string device_;
   // The file is a copy of `entries_`, with zeros for a free entry. This process holds its flock.

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <iterator>
+#include <memory>
 
 #include "frontend/linux/helper_calls.h"
 #include "frontend/linux/process_descriptors.h"
@@ -25,7 +25,13 @@ class AncestryInspection {
     }
   }
 
-  [[nodiscard]] const LostLockSet& GetLostLocks() const { return lost_locks_; }
+  [[nodiscard]] LostLockSet GetLostLocks() const {
+    LostLockSet lost_locks = lost_locks_;
+    for (const InspectedHandle* const handle : orphan_locks_) {
+      lost_locks.insert(handle->handle);
+    }
+    return lost_locks;
+  }
 
   // Ancestors come first. A caller that cannot be inspected may have any lock. The same assumption
   // for others would refuse every process below a daemon of another user.
@@ -35,6 +41,9 @@ class AncestryInspection {
     };
     if (inode_numbers_.empty()) {
       return;
+    }
+    if (inspection_.counts_orphans) {
+      InspectOrphan(process_id);
     }
     const auto descriptors = ListDescriptors(process_id, inspection_.device, inode_numbers_);
     if (!descriptors) {
@@ -62,6 +71,37 @@ class AncestryInspection {
  private:
   static bool IsUser(pid_t process_id, const InspectedHandle& handle) {
     return HasThread(process_id, handle.users.opener) || HasThread(process_id, handle.users.locker);
+  }
+
+  // No request tells a mount that a lock of a previous mount has been closed.
+  bool IsOpen(const InspectedHandle& lock) {
+    if (lock.handle != kPreviousMountHandle) {
+      return true;
+    }
+    const auto [entry, is_new] = is_open_by_inode_->try_emplace(lock.inode_number);
+    if (is_new) {
+      LostLockInspection inspection = inspection_.OmitOrphans();
+      std::erase_if(inspection.handles, [&](const InspectedHandle& handle) {
+        return handle.inode_number != lock.inode_number;
+      });
+      entry->second = !inspection.FindHolders().empty();
+    }
+    return entry->second;
+  }
+
+  void InspectOrphan(pid_t process_id) {
+    std::optional<OrphanInspection> orphan;
+    for (const InspectedHandle& handle : inspection_.handles) {
+      if (!handle.has_lost_lock || !handle.users.origin.IsKnown()) {
+        continue;
+      }
+      if (!orphan) {
+        orphan.emplace(process_id);
+      }
+      if (orphan->MayDescendFrom(handle.users.origin) && IsOpen(handle)) {
+        orphan_locks_.insert(&handle);
+      }
+    }
   }
 
   // Whether each descriptor that the opener of `lock` has of its file belongs to that handle. The
@@ -92,6 +132,12 @@ class AncestryInspection {
     const auto originals =
         ListDescriptors(lock.users.opener, inspection_.device, {lock.inode_number});
     return originals && !originals->empty() && std::ranges::all_of(*originals, is_different);
+  }
+
+  // An orphan with a later lock of the file acts for that one.
+  void RecordSuccessor(uint64_t inode_number) {
+    std::erase_if(orphan_locks_,
+                  [&](const InspectedHandle* lock) { return lock->inode_number == inode_number; });
   }
 
   void InspectDescriptors(pid_t process_id, const std::vector<ProcessDescriptor>& descriptors) {
@@ -134,10 +180,16 @@ class AncestryInspection {
               return is_same_file(handle) && !handle.has_lost_lock &&
                      handle.users.lock_gain_number != 0;
             });
-        AddLostLocks([&](const InspectedHandle& handle) {
+        const bool may_be_lost = AddLostLocks([&](const InspectedHandle& handle) {
           return is_same_file(handle) && !(has_intact_lock && DiffersFromLock(descriptor, handle));
         });
+        if (has_intact_lock && !may_be_lost) {
+          RecordSuccessor(descriptor.inode_number);
+        }
       } else {
+        if (intact_handle->users.lock_gain_number != 0) {
+          RecordSuccessor(descriptor.inode_number);
+        }
         matched_handles.insert(&*intact_handle);
         intact_descriptors_.push_back(descriptor);
       }
@@ -148,23 +200,35 @@ class AncestryInspection {
   std::set<uint64_t> inode_numbers_;
   std::vector<ProcessDescriptor> intact_descriptors_;
   LostLockSet lost_locks_;
+  // The lost locks from whose holders an inspected process may descend as an orphan.
+  std::set<const InspectedHandle*> orphan_locks_;
+  // The results of IsOpen, which the copies of this object share.
+  std::shared_ptr<std::map<uint64_t, bool>> is_open_by_inode_ =
+      std::make_shared<std::map<uint64_t, bool>>();
 };
 
-LostLockInspection MakePreviousMountInspection(const PreviousMount& mount) {
+LostLockInspection MakePreviousMountInspection(const PreviousMount& mount, bool counts_orphans) {
   return access(mount.registry_path.c_str(), F_OK) == 0
-             ? LostLockInspection{mount.device, mount.handles}
+             ? LostLockInspection{mount.device, mount.handles, {}, counts_orphans}
              : LostLockInspection();
 }
 
 // Returns `inspection`, and one for each of its previous mounts.
 std::vector<LostLockInspection> ListMountInspections(const LostLockInspection& inspection) {
   std::vector<LostLockInspection> inspections = {inspection};
-  std::ranges::transform(inspection.previous_mounts, std::back_inserter(inspections),
-                         MakePreviousMountInspection);
+  for (const PreviousMount& mount : inspection.previous_mounts) {
+    inspections.push_back(MakePreviousMountInspection(mount, inspection.counts_orphans));
+  }
   return inspections;
 }
 
 }  // namespace
+
+LostLockInspection LostLockInspection::OmitOrphans() const {
+  LostLockInspection inspection = *this;
+  inspection.counts_orphans = false;
+  return inspection;
+}
 
 LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id,
                                               const std::vector<pid_t>& related_ids) const {
@@ -177,7 +241,7 @@ LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id,
       inspection.InspectProcess(ancestry.back(), /*is_caller=*/ancestry.back() == thread_id);
       inspected_ids.insert(ancestry.back());
     }
-    lost_locks.insert(inspection.GetLostLocks().begin(), inspection.GetLostLocks().end());
+    lost_locks.merge(inspection.GetLostLocks());
   };
   inspect_ancestry(thread_id);
   for (const pid_t id : related_ids) {
@@ -186,7 +250,8 @@ LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id,
     }
   }
   for (const PreviousMount& mount : previous_mounts) {
-    lost_locks.merge(MakePreviousMountInspection(mount).FindLostLocks(thread_id, related_ids));
+    lost_locks.merge(
+        MakePreviousMountInspection(mount, counts_orphans).FindLostLocks(thread_id, related_ids));
   }
   return lost_locks;
 }
@@ -208,12 +273,14 @@ LostLockSet LostLockInspection::FindLostLocksOfTransfer(
                                [&](pid_t id) { return HasThread(id, opener); });
   };
   for (const LostLockInspection& inspection : ListMountInspections(*this)) {
-    LostLockSet held_locks;
     for (auto& [process_id, locks] : inspection.FindHolders()) {
-      held_locks.insert(locks.begin(), locks.end());
       if (may_share_handle(process_id)) {
         lost_locks.merge(locks);
       }
+    }
+    LostLockSet held_locks;
+    for (auto& [process_id, locks] : inspection.OmitOrphans().FindHolders()) {
+      held_locks.merge(locks);
     }
     // /proc shows no descriptors of an exiting holder, which may have sent the transfer.
     for (const InspectedHandle& handle : inspection.handles) {
@@ -227,7 +294,8 @@ LostLockSet LostLockInspection::FindLostLocksOfTransfer(
 }
 
 pid_t PreviousMount::FindHolder(pid_t candidate_id) const {
-  const LostLockInspection inspection = MakePreviousMountInspection(*this);
+  const LostLockInspection inspection =
+      MakePreviousMountInspection(*this, /*counts_orphans=*/false);
   if (candidate_id != 0 && !inspection.FindLostLocks(candidate_id).empty()) {
     return candidate_id;
   }
@@ -259,7 +327,7 @@ std::map<pid_t, LostLockSet> LostLockInspection::FindHolders(
           entry->second.InspectProcess(id, /*is_caller=*/false);
         }
       }
-      if (const LostLockSet& locks = inspections.at(process_id).GetLostLocks(); !locks.empty()) {
+      if (const LostLockSet locks = inspections.at(process_id).GetLostLocks(); !locks.empty()) {
         holders[process_id] = locks;
       }
     }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "frontend/linux/process_descriptors.h"
+#include "frontend/locks/lock_origin.h"
 #include "node/api/types.h"
 
 namespace diskbound {
@@ -44,6 +45,8 @@ struct HandleUsers {
   bool has_several_descriptions = false;
   // Orders the times at which handles have gained a lock. 0 while this one has none.
   uint64_t lock_gain_number = 0;
+  // Known from the first lock request on.
+  LockOrigin origin{};
 };
 
 // An open handle of a file on which a lock has been lost.
@@ -81,7 +84,10 @@ struct HolderScan {
 // descriptor differs from that of the lost lock's opener. journal/lost-locks.md has the
 // alternatives.
 struct LostLockInspection {
-  // Returns the lost locks of which the thread's process or an ancestor may have a descriptor.
+  // Returns a copy in which no process has a lock merely as an orphan.
+  [[nodiscard]] LostLockInspection OmitOrphans() const;
+  // Returns the lost locks of which the thread's process or an ancestor may have a descriptor, or
+  // from whose holder one of them may descend as an orphan.
   // Adds those of `related_ids`, as far as they can be inspected. `thread_id` may be 0.
   [[nodiscard]] LostLockSet FindLostLocks(pid_t thread_id,
                                           const std::vector<pid_t>& related_ids = {}) const;
@@ -101,6 +107,7 @@ struct LostLockInspection {
   std::optional<std::string> device;
   std::vector<InspectedHandle> handles;
   std::vector<PreviousMount> previous_mounts{};
+  bool counts_orphans = true;
 };
 
 // Whether the two threads together have more than one open file description of `inode_number`.

@@ -1,0 +1,9 @@
+# Bug 2440: a holder's worker escaped a lost lock when its parent exited
+
+- **Found by** an independent model tester.
+- **Symptom.** `flock --close lock sh -c '(worker &); ...'` lost its lock, and the worker overwrote the successor's synced file. So did a
+  `fuse-overlayfs` that the job had started.
+- **Cause.** The node looked for the lock's descriptor in the caller and its current ancestors. An orphan has neither.
+- **Fix.** [An orphan counts if it may descend from the holder](orphans-of-lock-holders.md), also after a restart of the node.
+- **Test.** `tests/regression/bug_2440_orphan_of_lock_holder.py`. All `orphaned_worker` cases fail on 0.4.0.
+- **Left open.** `worker_below_undetectable_subreaper`.

@@ -7,5 +7,6 @@
 - **Promise.** The exit codes of diskbound-mount(8).
 - **Cause.** The disposition survives `execve`, so `waitpid` in `RunNodeInBackground` fails with `ECHILD`. Its result is ignored, and the status stays 0.
   `Watchdog::PollExit` depends on the same disposition to replace a killed watchdog (from reading).
+  The signal mask survives too: under `env --block-signal=TERM`, a node ignores SIGTERM.
 - **Proposed fix.** Reset SIGCHLD and the signal mask at the start of `main`. A child that has closed the pipe without its byte has failed, whatever its status.
 - **Test.** `tests/regression/bug_2921_failed_mount_exits_with_zero.py`.

@@ -53,7 +53,7 @@ Task<Result<SimulatedInode*>> SimulatedKernel::LookUpFile(pid_t thread_id, PathW
                                            attributes.size);
   }
   SimulatedInode* const file = current_inode_;
-  const uint64_t size = co_await cache_.PrepareLookupSize(file->inode, attributes.size);
+  const uint64_t size = co_await cache_.PrepareLookupSize(file->inode, thread_id, attributes.size);
   co_await file->ApplyAttributes(thread_id, size, file == known_inode ? request_version : 0);
   co_return file;
 }
@@ -69,7 +69,10 @@ Task<Result<SimulatedKernel::Descriptor>> SimulatedKernel::Open(int flags) {
   const auto open = [&] {
     return mount_.filesystem.Open(caller_, file->inode.id, flags, /*is_execution=*/false, walk);
   };
+  // The thread sleeps until the reply, which shows that it has applied that of its lookup.
+  mount_.threads[thread.id] = [] { return false; };
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await cache_.RunOpen(file->inode, flags, open));
+  mount_.threads[thread.id] = nullptr;
   if (flags == O_RDWR) {
     file->read_write_handles.insert(handle);
   }

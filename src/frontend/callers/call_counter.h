@@ -26,10 +26,10 @@ class CallCounter {
   // Returns /proc/TID/syscall, or the empty string once the thread's id is free. May block.
   [[nodiscard]] virtual std::string ReadCallLine() const = 0;
   [[nodiscard]] virtual bool IsSleeping() = 0;
-  // Whether the kernel stack shows a permission check. Requires that the thread sleeps, since the
-  // saved stack is otherwise that of its previous sleep, and that it is not in execve(2), which
-  // holds a lock for which this would wait.
-  [[nodiscard]] virtual bool IsInPermissionCheck() = 0;
+  // Returns /proc/TID/stack, or the empty string after an error. Requires that the thread sleeps,
+  // since the saved stack is otherwise that of its previous sleep, and that it is not in execve(2),
+  // which holds a lock for which this would wait.
+  [[nodiscard]] virtual std::string ReadKernelStack() = 0;
 };
 
 class CallCounterSource {

@@ -1,5 +1,6 @@
 #include "frontend/callers/call_tracker.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -204,15 +205,18 @@ void CallTracker::EndCall(pid_t thread_id) {
 }
 
 Task<bool> CallTracker::IsInPermissionCheck(pid_t thread_id, const TrackedCall& call) {
-  if (!call.counter) {
-    co_return false;
+  std::string stack;
+  if (call.counter && call.counter->IsSleeping()) {
+    stack = call.counter->ReadKernelStack();
+  } else {
+    stack =
+        (co_await workers_.RunFunction(std::bind_front(ReadKernelStack, thread_id))).value_or("");
   }
-  // An inspection waits until the thread sleeps.
-  if (!call.counter->IsSleeping() &&
-      (co_await ReadSystemCall(workers_, thread_id)).state != SystemCall::State::kSleeping) {
-    co_return false;
+  if (absl::StrContains(stack, " fuse_permission+")) {
+    co_return true;
   }
-  co_return call.counter->IsInPermissionCheck();
+  // Only root can read the stack. Without it, the system call decides.
+  co_return !absl::StrContains(stack, " vfs_getattr") && call.call.ChecksOnlyPermissions();
 }
 
 Task<> CallTracker::CloseIdleCounters() {

@@ -52,7 +52,7 @@ class CallTracker {
   // Makes the thread's next request count as the first of a system call.
   void EndCall(pid_t thread_id);
 
-  // Whether the thread's current GETATTR is known to be for a permission check.
+  // Whether the thread's current GETATTR is for a permission check. `call` must have paths.
   Task<bool> IsInPermissionCheck(pid_t thread_id, const TrackedCall& call);
 
  private:

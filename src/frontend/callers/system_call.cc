@@ -209,6 +209,10 @@ SystemCall InspectThread(pid_t thread_id, std::string text) {
   return call;
 }
 
+std::string ReadKernelStack(pid_t thread_id) {
+  return ReadCallLine(thread_id).starts_with("running") ? "" : ReadThreadFile(thread_id, "stack");
+}
+
 std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address) {
   if (address == 0) {
     return "";

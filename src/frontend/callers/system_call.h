@@ -34,7 +34,7 @@ struct SystemCall {
   [[nodiscard]] bool IsRename() const;
   // Also true for a call that is not decoded.
   [[nodiscard]] bool MayBeRename() const;
-  // Whether the call is known to use attributes only for permission checks.
+  // Whether the call uses attributes only for permission checks, unless filesystems are stacked.
   [[nodiscard]] bool ChecksOnlyPermissions() const;
   // Whether the call is a statx(2) that returns the kernel's attributes without a request.
   [[nodiscard]] bool ReadsCachedAttributes() const;
@@ -59,9 +59,11 @@ struct SystemCall {
   bool has_32_bit_pointers = false;
 };
 
-// These two may block, so they run on a worker. The first is the body of ReadSystemCall.
+// These three may block, so they run on a worker. The first is the body of ReadSystemCall.
 // `text` is empty, or from a read of /proc/TID/syscall during the current request.
 SystemCall InspectThread(pid_t thread_id, std::string text = "");
+// Returns /proc/TID/stack once the thread sleeps, or the empty string after an error.
+std::string ReadKernelStack(pid_t thread_id);
 // Returns the path at `address` in the memory of `thread_id`. A null pointer is the empty path.
 std::optional<std::string> ReadPathArgument(pid_t thread_id, uint64_t address);
 

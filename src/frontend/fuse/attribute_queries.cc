@@ -31,12 +31,13 @@ Task<Result<Attributes>> GetReclaimedAttributes(Request& request, fuse_ino_t nod
 
 // Waits for no writer of a file, and does not observe a directory's times, which would make both
 // this request and the directory's next change write them.
-Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode,
+Task<Result<Attributes>> QueryPermissions(MountState& mount, KernelInode inode, pid_t thread_id,
                                           PathWalkPointer walk) {
   CO_ASSIGN_OR_RETURN(Attributes attributes,
                       co_await mount.filesystem.GetPermissions(inode.id, std::move(walk)));
   if (S_ISREG(attributes.mode)) {
-    attributes.size = co_await mount.kernel_cache.PrepareLookupSize(inode, attributes.size);
+    attributes.size =
+        co_await mount.kernel_cache.PrepareLookupSize(inode, thread_id, attributes.size);
   }
   co_return attributes;
 }
@@ -84,25 +85,27 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   const KernelInode inode = request.GetKernelInode(node_id);
   if (mount.kernel.IsWritebackThread(thread_id)) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
-                        co_await QueryPermissions(mount, inode, nullptr));
+                        co_await QueryPermissions(mount, inode, thread_id, nullptr));
     mount.acl_queries.RecordAttributes(thread_id, node_id, attributes.has_acl, nullptr,
                                        /*is_helper=*/true);
     co_return attributes;
   }
   const TrackedCallPointer tracked = co_await IdentifyCall(request, node_id, is_seek);
   const SystemCall& call = tracked->call;
-  bool is_permission_check =
-      call.ChecksOnlyPermissions() || mount.kernel.IsRefreshThread(thread_id);
-  if (IsDirectoryNodeId(mount, node_id)) {
+  const bool is_directory = IsDirectoryNodeId(mount, node_id);
+  if (is_directory) {
     CO_RETURN_IF_ERROR(co_await WaitForBlockedFiles(request, call, inode.id));
-    // stat(2) sends the same request for the directories of its path as for its result.
-    if (!is_permission_check) {
-      is_permission_check = co_await mount.calls.IsInPermissionCheck(thread_id, *tracked);
-    }
+  }
+  bool is_permission_check = mount.kernel.IsRefreshThread(thread_id);
+  // stat(2) sends the same request for the directories of its path as for its result. A stacked
+  // filesystem such as overlayfs also uses the result inside calls that return no attributes.
+  if (!is_permission_check &&
+      (call.ChecksOnlyPermissions() || (is_directory && tracked->counter))) {
+    is_permission_check = co_await mount.calls.IsInPermissionCheck(thread_id, *tracked);
   }
   Result<Attributes> attributes =
       co_await (is_permission_check
-                    ? QueryPermissions(mount, inode, tracked->walk)
+                    ? QueryPermissions(mount, inode, thread_id, tracked->walk)
                     : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek, tracked->walk));
   if (!attributes) {
     mount.calls.EndCall(thread_id);
@@ -149,7 +152,7 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
     // An error would fail an open(2) that has created its file.
     attributes = *created;
     attributes->size = co_await mount.kernel_cache.PrepareLookupSize(
-        request.GetKernelInode(node_id), created->size);
+        request.GetKernelInode(node_id), request.GetThreadId(), created->size);
   }
   CO_RETURN_IF_ERROR(attributes);
   if (!is_reply_discarded) {

@@ -40,7 +40,7 @@ Task<uint64_t> PrepareReplySize(Request& request, KernelInode inode, uint64_t si
       (co_await ReadSystemCall(mount.workers, thread_id)).ReadsCachedAttributes()) {
     co_return co_await mount.kernel_cache.PrepareExactLookupSize(inode, thread_id, size);
   }
-  co_return co_await mount.kernel_cache.PrepareLookupSize(inode, size);
+  co_return co_await mount.kernel_cache.PrepareLookupSize(inode, thread_id, size);
 }
 
 Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {

@@ -43,6 +43,8 @@ enum class InodeLock : uint8_t { kNotHeld, kHeld };
 struct PendingReply {
   pid_t thread_id = 0;
   bool holds_inode_lock = true;
+  // For a LOOKUP or GETATTR, of which the inode lock shows nothing.
+  bool is_attribute_query = false;
   // The thread's CPU time when it was first found runnable.
   std::optional<Duration> first_cpu_time{};
   // A Kernel::PassInodeLock call that has started after the reply, or null.
@@ -253,7 +255,7 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   // The Kernel::HoldInodeLock call whose request has not been answered, or null.
   KernelCallPointer append_barrier;
   bool are_appends_blocked = false;
-  // Recent replies whose size the kernel adopts unconditionally, once their thread runs.
+  // Recent replies whose size the kernel can adopt at any time, once their thread runs.
   std::vector<PendingReply> forced_replies;
   // Likewise for the last write, which only raises the size.
   PendingReply write_reply;

@@ -40,9 +40,13 @@ enum class ThreadState : uint8_t {
   kOther,
 };
 
+// The error of a call for an inode that the kernel may have, but that the node cannot open. A node
+// without root can open only a file of which some process has a descriptor.
+inline constexpr int kUnreachableErrno = ENXIO;
+
 // Each Task runs on a thread of its own, which can block for as long as a request is unanswered.
 // `thread_id` names that thread from its start to its end, and is 0 otherwise. A call fails with
-// ENOENT if it cannot find `inode` in the kernel, and with ENOTCONN once the mount has ended.
+// ENOENT if the kernel does not have `inode`, and with ENOTCONN once the mount has ended.
 class Kernel {
  public:
   virtual ~Kernel() = default;

@@ -75,10 +75,10 @@ class KernelCache final : public CacheHooks {
   // unconditionally: Filesystem::SetAttributes or Filesystem::Link.
   Task<Result<Attributes>> RunAttributeChange(KernelInode inode, pid_t thread_id,
                                               bool is_truncation, Operation<Attributes> change);
-  // Returns the size for the reply to a lookup or permission check that has found `size`. That
-  // reply does not change the kernel's size of a cached inode. Waits for no peer.
-  Task<uint64_t> PrepareLookupSize(KernelInode inode, uint64_t size);
-  // Likewise for a request beside which no write or size update can run.
+  // Returns the size for the reply to a lookup or permission check that has found `size`. For an
+  // open file that is the kernel's own size, which pushes keep current. Waits for no peer.
+  Task<uint64_t> PrepareLookupSize(KernelInode inode, pid_t thread_id, uint64_t size);
+  // Returns a size that leaves the kernel's unchanged, if no write or size update can be running.
   [[nodiscard]] uint64_t GetLookupSize(KernelInode inode, uint64_t size) const;
   // Records that the kernel has evicted `inode`.
   void ForgetInode(KernelInode inode);
@@ -183,6 +183,9 @@ class KernelCache final : public CacheHooks {
   [[nodiscard]] FileList FindFiles(InodeId id) const;
   void AddHandle(const FilePointer& file, int flags, FileHandle handle);
 
+  // Returns whether the reply to the LOOKUP or GETATTR of `thread_id` may change the kernel's size
+  // to `size`. If so, the reply must follow without a suspension.
+  bool TrySetSizeByReply(KernelInode inode, pid_t thread_id, uint64_t size);
   // The number of the last SetSize of `id`, or of a later one.
   uint64_t& GetLastPushNumber(InodeId id);
   // Reads `attributes` again for as long as a SetSize has followed push `push_number`.

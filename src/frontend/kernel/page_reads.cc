@@ -232,9 +232,16 @@ Task<Result<ReadResult>> KernelCache::TryReadPages(const PageRead& read) {
       runtime_.Spawn(RepeatShrinkAfterWrite(file.shared_from_this()));
     }
     const SizeUpdateOptions update{.own_read = &request, .pinned_pages = pages};
-    CO_RETURN_IF_ERROR(co_await UpdateKernelSize(file, file.peek_attributes, update));
-    // A truncation without a pin is waiting for this read.
-    is_size_refused = file.has_scheduled_update && is_idle() && !kernel_.HasQueuedRequest();
+    const Status status = co_await UpdateKernelSize(file, file.peek_attributes, update);
+    // The file's last page is valid at any size. After an error, the kernel requests it singly.
+    const bool is_last_page = read.size > 0 && read.offset < pages.size &&
+                              request.range.end == file.AlignToPages({0, pages.size}).end;
+    if (!status && !(is_last_page && HasErrorCode(status, kUnreachableErrno))) {
+      co_return tl::unexpected(status.error());
+    }
+    // In the second case, a truncation without a pin is waiting for this read.
+    is_size_refused =
+        !status || (file.has_scheduled_update && is_idle() && !kernel_.HasQueuedRequest());
   }
   permit.reset();
   if (needs_shrink() && !is_size_refused) {

@@ -16,7 +16,7 @@ bool PollReply(CachedFile& file, PendingReply& reply) {
   if (!IsReplyPending(file, reply)) {
     return false;
   }
-  if (!reply.lock_call) {
+  if (!reply.lock_call && !reply.is_attribute_query) {
     reply.lock_call = file.StartPassInodeLock();
   }
   return true;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/coverage.h"
 #include "frontend/kernel/kernel_cache.h"
 #include "frontend/kernel/pending_replies.h"
 #include "frontend/kernel/size_update.h"
@@ -27,7 +28,42 @@ Task<Status> DiscardAttributeReplies(CachedFile& file) {
   co_return co_await file.kernel.LowerSize(file.inode, UINT64_MAX, thread_id);
 }
 
+// Whether the file has no handle, and nothing else that uses or changes the kernel's size.
+bool IsFileIdle(const CachedFile& file) {
+  return file.handle_count == 0 && file.exact_size_request_count == 0 &&
+         file.size_mutex.IsAvailable() && !HasRunningShrink(file);
+}
+
+// Keeps `file` until the kernel has applied the replies to its attribute queries.
+Task<> RetainDuringAttributeReplies(std::shared_ptr<CachedFile> file) {
+  do {
+    co_await file->runtime.Sleep(std::chrono::milliseconds(5));
+    std::erase_if(file->forced_replies, [&](PendingReply& reply) {
+      return reply.is_attribute_query && !IsReplyPending(*file, reply);
+    });
+  } while (std::ranges::any_of(file->forced_replies, &PendingReply::is_attribute_query));
+}
+
 }  // namespace
+
+// The thread truncates the pages after it has changed the size. A later open can read new ones by
+// then, so its size updates and page reads wait for that thread.
+bool KernelCache::TrySetSizeByReply(KernelInode inode, pid_t thread_id, uint64_t size) {
+  if (!HasRepliedSize(inode)) {
+    return true;
+  }
+  const FilePointer file = GetFile(inode);
+  if (!IsFileIdle(*file)) {
+    return false;
+  }
+  if (size != file->bounds->min_size || size != file->bounds->max_size) {
+    CountBranch("cache.size_set_by_reply");
+    RecordForcedReply(
+        *file, {.thread_id = thread_id, .holds_inode_lock = false, .is_attribute_query = true});
+    runtime_.Spawn(RetainDuringAttributeReplies(file));
+  }
+  return true;
+}
 
 uint64_t& KernelCache::GetLastPushNumber(InodeId id) {
   return last_push_numbers_[id.block.GetValue() % last_push_numbers_.size()];
@@ -43,8 +79,8 @@ Task<> KernelCache::IncludeLaterPushes(uint64_t push_number, Attributes& attribu
 
 // Every change of the kernel's size makes it discard the replies to running requests. So a reply
 // with a size that the kernel has had during its request changes nothing.
-Task<uint64_t> KernelCache::PrepareLookupSize(KernelInode inode, uint64_t size) {
-  if (!HasRepliedSize(inode)) {
+Task<uint64_t> KernelCache::PrepareLookupSize(KernelInode inode, pid_t thread_id, uint64_t size) {
+  if (TrySetSizeByReply(inode, thread_id, size)) {
     co_return size;
   }
   const FilePointer file = GetFile(inode);
@@ -210,10 +246,10 @@ Task<Result<Attributes>> KernelCache::RefreshSize(CachedFile& file, bool is_seek
 Task<Result<Attributes>> KernelCache::GetAttributes(KernelInode inode, pid_t thread_id,
                                                     bool is_seek, PathWalkPointer walk) {
   FilePointer file = FindFile(inode);
-  if (!file) {
+  if (!file || IsFileIdle(*file)) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await filesystem_.GetAttributes(inode.id, std::move(walk)));
-    if (!S_ISREG(attributes.mode) || attributes.size == GetLookupSize(inode, attributes.size)) {
+    if (!S_ISREG(attributes.mode) || TrySetSizeByReply(inode, thread_id, attributes.size)) {
       co_return attributes;
     }
     file = GetFile(inode);

@@ -46,10 +46,13 @@ Task<Status> RaiseAndConfirmSize(CachedFile& file, uint64_t size) {
     if (call->has_ended) {
       co_return call->status;
     }
-    CO_ASSIGN_OR_RETURN(const uint64_t actual_size, co_await file.kernel.ReadSize(file.inode));
-    if (actual_size >= size) {
+    // The call may be waiting for a page read that waits for this update, so a size that cannot be
+    // read must not repeat it.
+    const Result<uint64_t> actual_size = co_await file.kernel.ReadSize(file.inode);
+    if (HasErrorCode(actual_size, kUnreachableErrno) || actual_size.value_or(0) >= size) {
       co_return Status();
     }
+    CO_RETURN_IF_ERROR(actual_size);
   }
 }
 
@@ -233,6 +236,12 @@ Task<Status> UpdateKernelSize(CachedFile& file, const CacheHooks::AttributeReade
                                    : TryLowerKernelSize(file, attributes, options.pinned_pages));
     file.is_lowering_size = false;
     file.changed.NotifyAll();
+    if (HasErrorCode(is_lowered, kUnreachableErrno)) {
+      // The size stays too large, unless a short page read lowers it. Only a pin's owner fails.
+      file.LowerMinSize(attributes.size);
+      co_return options.pinned_pages ? is_lowered.map([](bool /*value*/) {})
+                                     : co_await RaiseKernelSize(file, size);
+    }
     if (!HasErrorCode(is_lowered, ENOENT)) {
       CO_RETURN_IF_ERROR(is_lowered);
     }

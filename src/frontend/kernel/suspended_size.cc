@@ -193,7 +193,7 @@ Task<uint64_t> KernelCache::PrepareExactLookupSize(KernelInode inode, pid_t thre
   ++file->exact_size_request_count;
   // A failed lookup would make the kernel drop the dentry.
   std::ignore = co_await ResumeSize(*file);
-  size = co_await PrepareLookupSize(inode, size);
+  size = co_await PrepareLookupSize(inode, thread_id, size);
   runtime_.Spawn(EndExactSizeRequest(file, {thread_id}));
   co_return size;
 }

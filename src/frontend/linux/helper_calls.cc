@@ -15,6 +15,8 @@
 #include <vector>
 
 #include "frontend/callers/caller_paths.h"
+#include "frontend/kernel/kernel.h"
+#include "frontend/linux/private_mount.h"
 #include "frontend/transfers/mapped_buffer.h"
 
 namespace diskbound {
@@ -49,16 +51,32 @@ dev_t GetDevice(const struct statx& status) {
 // Gives the calling thread a descriptor table without /dev/fuse. Otherwise a thread that is killed
 // while it waits for a request, or whose exit sends FLUSH, would keep its own connection open.
 void CloseDeviceInThread(const HelperMount& mount) {
-  CHECK(close_range(mount.fuse_descriptor, mount.fuse_descriptor, CLOSE_RANGE_UNSHARE) == 0);
+  CHECK(mount.fuse_descriptor < 0 ||
+        close_range(mount.fuse_descriptor, mount.fuse_descriptor, CLOSE_RANGE_UNSHARE) == 0);
 }
 
-// Fails with ENODEV if the mount point holds another filesystem, as after `umount --lazy`.
-int OpenMountRoot(const HelperMount& mount, int flags) {
-  if (ReadCachedDevice(mount.mount_point) != mount.device) {
-    errno = ENODEV;
+std::string FormatDescriptorPath(int descriptor) {
+  return fmt::format("/proc/thread-self/fd/{}", descriptor);
+}
+
+// Returns an O_PATH descriptor, or -1 if the mount point has been unmounted, moved or covered.
+int OpenMountPoint(const HelperMount& mount) {
+  const int root = open(mount.mount_point.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+  if (root >= 0 && (ReadStatus(root, "").map(GetDevice).value_or(0) != mount.device ||
+                    ReadNodeId(FormatDescriptorPath(root)) != FUSE_ROOT_ID)) {
+    close(root);
     return -1;
   }
-  return open(mount.mount_point.c_str(), flags | O_DIRECTORY | O_CLOEXEC);
+  return root;
+}
+
+// Returns an O_PATH descriptor. Bind mounts, overlays and open files can outlast the mount point.
+Result<int> OpenMountRoot(const HelperMount& mount) {
+  int root = OpenMountPoint(mount);
+  if (root < 0) {
+    root = OpenPrivateMount(mount.device);
+  }
+  return root < 0 ? Result<int>(MakeError(kUnreachableErrno)) : root;
 }
 
 // A file_handle as fuse_encode_fh() writes it.
@@ -79,15 +97,22 @@ bool HasNodeId(int descriptor, const HelperCall::Arguments& inode) {
          handle == EncodeHandle(inode);
 }
 
-// Requires CAP_DAC_READ_SEARCH.
-int OpenByHandle(const HelperMount& mount, const HelperCall::Arguments& inode) {
-  EncodedHandle handle = EncodeHandle(inode);
-  const int root = OpenMountRoot(mount, O_RDONLY);
+// Requires CAP_DAC_READ_SEARCH. Fails with ENOENT only if the kernel does not have `inode`.
+Result<int> OpenByHandle(const HelperMount& mount, const HelperCall::Arguments& inode) {
+  ASSIGN_OR_RETURN(const int root_path, OpenMountRoot(mount));
+  const absl::Cleanup close_root_path = [&] { close(root_path); };
+  const int root = open(FormatDescriptorPath(root_path).c_str(), O_RDONLY | O_CLOEXEC);
   if (root < 0) {
-    return -1;
+    return MakeError(kUnreachableErrno);
   }
   const absl::Cleanup close_root = [&] { close(root); };
-  return open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
+  EncodedHandle handle = EncodeHandle(inode);
+  const int descriptor =
+      open_by_handle_at(root, reinterpret_cast<file_handle*>(handle.data()), O_PATH);
+  if (descriptor < 0) {
+    return MakeError(errno == ESTALE ? ENOENT : kUnreachableErrno);
+  }
+  return descriptor;
 }
 
 bool IsExpectedInode(const HelperMount& mount, const HelperCall::Arguments& inode, int directory,
@@ -121,12 +146,11 @@ int OpenThroughProcessDescriptor(const HelperMount& mount, const HelperCall::Arg
 // Returns a descriptor with O_PATH.
 Result<int> OpenKernelInode(const HelperMount& mount, const HelperCall::Arguments& inode) {
   CloseDeviceInThread(mount);
-  int descriptor = OpenByHandle(mount, inode);
-  if (descriptor < 0) {
-    descriptor = OpenThroughProcessDescriptor(mount, inode);
-  }
-  if (descriptor < 0) {
-    return MakeError(ENOENT);
+  Result<int> descriptor = OpenByHandle(mount, inode);
+  if (HasErrorCode(descriptor, kUnreachableErrno)) {
+    if (const int found = OpenThroughProcessDescriptor(mount, inode); found >= 0) {
+      return found;
+    }
   }
   return descriptor;
 }
@@ -136,16 +160,20 @@ Status RequestAccessTimeChange(const HelperMount& mount, const HelperCall::Argum
   ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
   const absl::Cleanup close_file = [&] { close(descriptor); };
   const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
-  if (utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) != 0 && errno != ECANCELED) {
-    return MakeError(errno);
+  if (utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) == 0 || errno == ECANCELED) {
+    return {};
   }
-  return {};
+  // A bind mount can be writable although the mount point is not.
+  if (errno == EROFS && !mount.mount_point.empty()) {
+    return RequestAccessTimeChange({.fuse_descriptor = -1, .device = mount.device}, inode);
+  }
+  return MakeError(errno);
 }
 
 Status WriteDirtyPages(const HelperMount& mount, const HelperCall::Arguments& inode) {
   ASSIGN_OR_RETURN(const int path_descriptor, OpenKernelInode(mount, inode));
   const absl::Cleanup close_path = [&] { close(path_descriptor); };
-  const std::string path = fmt::format("/proc/thread-self/fd/{}", path_descriptor);
+  const std::string path = FormatDescriptorPath(path_descriptor);
   // O_NONBLOCK prevents a wait for the holder of a lease.
   const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   if (descriptor < 0) {
@@ -206,10 +234,7 @@ Result<uint64_t> CopyToMappedBuffer(const HelperMount& mount,
 }
 
 Result<int> OpenInMount(const HelperMount& mount, const std::string& path, int flags) {
-  const int root = OpenMountRoot(mount, O_PATH);
-  if (root < 0) {
-    return MakeError(errno);
-  }
+  ASSIGN_OR_RETURN(const int root, OpenMountRoot(mount));
   const absl::Cleanup close_root = [&] { close(root); };
   const int descriptor = openat(root, path.c_str(), flags | O_NOFOLLOW | O_CLOEXEC);
   return descriptor < 0 ? Result<int>(MakeError(errno)) : descriptor;

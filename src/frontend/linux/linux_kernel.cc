@@ -41,7 +41,8 @@ std::string GetKernelRelease() {
 Task<Status> LinuxKernel::RunCall(HelperCall call, std::string_view action, pid_t& thread_id) {
   const uint64_t inode_number = call.arguments.inode_number;
   const Result<uint64_t> result = co_await helper_.Run(std::move(call), thread_id);
-  if (result || HasErrorCode(result, ENOENT) || HasErrorCode(result, ENOTCONN)) {
+  if (result || HasErrorCode(result, ENOENT) || HasErrorCode(result, ENOTCONN) ||
+      HasErrorCode(result, kUnreachableErrno)) {
     co_return result.map([](uint64_t /*value*/) {});
   }
   co_return MakeError(EIO, "cannot {} of inode {} in the kernel: {}", action, inode_number,

@@ -89,9 +89,9 @@ class PerfCallCounter final : public CallCounter {
     return ReadFromStart(wait_file_).size() > 1;
   }
 
-  bool IsInPermissionCheck() override {
+  std::string ReadKernelStack() override {
     stack_file_ = stack_file_ >= 0 ? stack_file_ : OpenThreadFile(thread_id_, "stack");
-    return ReadFromStart(stack_file_).find(" fuse_permission+") != std::string::npos;
+    return ReadFromStart(stack_file_);
   }
 
  private:

@@ -1,0 +1,26 @@
+# Bugs 2551 and 2501: overlayfs copied only a file's old size
+
+**Found by** two independent model testers of 0.4.0.
+
+**Symptom.** A node had seen a file, and a peer then changed its size. In an overlay on that node, `mv`, `chmod`, `cp` and `cat` succeeded and kept only the old number of bytes.
+The copy-up of a directory got an old modification time.
+
+**Cause.** Two shortcuts. A LOOKUP or permission check replied with the kernel's own size, because a reply that changes it makes the caller truncate the pages at an unknown time.
+And every GETATTR inside a call such as `rename` counted as a permission check, although overlayfs calls `vfs_getattr` there.
+
+**Fix.**
+
+- A reply for a file without a handle has the true size (`TrySetSizeByReply`). Size updates and page reads of a later open wait until the caller has run, as after a SETATTR.
+- A GETATTR counts as a permission check only if the caller's kernel stack does not show `vfs_getattr`. This covers a peer's unsynced writes, and directories.
+
+| option | verdict |
+| --- | --- |
+| Let the helper set the size during the lookup, as `stat` did | Rejected. The kernel then discards the reply, and checks permissions against its old mode. |
+| Read the stack only if the size differs | Rejected. It misses a peer's unsynced writes, and a directory's times. |
+| Trust the predicted requests of a path | Rejected. An overlay on top of its own lower directory sends the same ones. |
+
+**Test.** `regression.2551.*`, which all fail on 0.4.0.
+
+**Cost.** No command. Each permission check reads `/proc/TID/stack`, as the directories of a `stat` did already. A `stat` of a closed file whose size has changed no longer calls the helper.
+
+**What remains.** Only root can read a stack. On a mount without root, a copy-up can miss a peer's unsynced writes and get a directory's old time.

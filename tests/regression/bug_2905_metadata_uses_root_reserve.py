@@ -40,8 +40,8 @@ def check_reserve_is_only_for_root(cluster, variant):
         run_diskbound(cluster, "snapshot", "create", f"{root}/p@first")
     # The reserve is 2% of the volume, or over 20 MB.
     with open(f"{root}/filler", "wb", buffering=0) as file:
-        for _ in range((get_free_bytes(root) - 15_000_000) >> 20):
-            file.write(bytes(1 << 20))
+        write_count = (get_free_bytes(root) - 15_000_000) >> 20
+        file.writelines([bytes(1 << 20)] * write_count)
     free_bytes = get_free_bytes(root)
     client = cluster.start_client()
     client.run_call(change_files, f"{root}/p", "mkdir" if cluster.is_control else variant)

@@ -14,19 +14,10 @@ from file_model import DIRECTORY, Mismatch, State
 UNKNOWN_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 NO_EFFECT_ERRORS = {"ETIMEDOUT", "ESTALE", "ENOSPC", "EDQUOT", "ELOOP", "EBUSY"}
 QUERIES = {"read", "load", "fstat", "stat", "getxattr", "list", "fsync", "close"}
-ARRAY_FAULTS = {
-    "array_stall",
-    "array_crash",
-    "sectors",
-    "thin_pool",
-    "fill",
-    "power_loss",
-}
+ARRAY_FAULTS = {"array_stall", "array_crash", "sectors", "thin_pool", "fill", "power_loss"}
 BACKGROUND_COMMIT_SECONDS = 5
 MAX_STATE_COUNT = 300
-EXPECTED_REFUSAL = re.compile(
-    "the root of a project|has no snapshot| exists|is not connected"
-)
+EXPECTED_REFUSAL = re.compile("the root of a project|has no snapshot| exists|is not connected")
 
 
 def read_entries(path):
@@ -53,11 +44,7 @@ def merge_states(states):
                 for key, inode in state.inodes.items():
                     if (previous := other.inodes[key]) is not inode:
                         other.inodes[key] = replace(
-                            max(
-                                inode,
-                                previous,
-                                key=lambda value: value.write_interval[1],
-                            ),
+                            max(inode, previous, key=lambda value: value.write_interval[1]),
                             versions=inode.versions | previous.versions,
                             rollbacks=inode.rollbacks | previous.rollbacks,
                             is_in_removed_tree=inode.is_in_removed_tree
@@ -102,16 +89,12 @@ class RecordChecker:
         state = state.copy()
         self.allow_lost_writes(state, call)
         error, function = call["error"], call["function"]
-        if error in NO_EFFECT_ERRORS or (
-            error in UNKNOWN_ERRORS and function in QUERIES
-        ):
+        if error in NO_EFFECT_ERRORS or (error in UNKNOWN_ERRORS and function in QUERIES):
             return [state]
         successors = [state.copy()] if error in UNKNOWN_ERRORS else []
         try:
             apply_call = getattr(state, f"apply_{function}")
-            apply_call(
-                call | {"error": None} if successors else call, *call["arguments"]
-            )
+            apply_call(call | {"error": None} if successors else call, *call["arguments"])
         except Mismatch as mismatch:
             call["mismatch"] = str(mismatch)
             return successors
@@ -120,23 +103,16 @@ class RecordChecker:
     def note_error(self, label, state, call):
         """Lists the errors that neither a fault of the node nor a removed tree explains."""
         handle = call["arguments"][0]
-        key = (
-            state.handles[handle][0]
-            if handle in state.handles
-            else state.names.get(handle)
-        )
+        key = state.handles[handle][0] if handle in state.handles else state.names.get(handle)
         if key not in (None, DIRECTORY) and state.inodes[key].is_in_removed_tree:
             return
         if call["error"] in UNKNOWN_ERRORS | NO_EFFECT_ERRORS and not call["has_fault"]:
-            self.notes[
-                f"{call['function']} gave {call['error']} without a fault"
-            ].append(label)
+            self.notes[f"{call['function']} gave {call['error']} without a fault"].append(label)
 
     def check_client(self, name, calls):
         states, open_times, last_errors = [State()], {}, {}
         snapshots = [
-            snapshot
-            | {"differences": None, "tree": self.select_files(snapshot["name"], name)}
+            snapshot | {"differences": None, "tree": self.select_files(snapshot["name"], name)}
             for snapshot in self.events["snapshot"]
             if snapshot["name"] in self.trees
         ]
@@ -157,27 +133,17 @@ class RecordChecker:
             self.counts[call["error"] or "success"] += 1
             self.note_error(label, states[0], call)
             if call["end"] - call["start"] > self.max_wait and not call["has_fault"]:
-                self.notes[f"{call['function']} waited over {self.max_wait} s"].append(
-                    label
-                )
-            states = [
-                item for state in states for item in self.list_successors(state, call)
-            ]
-            if call["function"] == "close" or (
-                call["function"] == "open" and call["error"]
-            ):
+                self.notes[f"{call['function']} waited over {self.max_wait} s"].append(label)
+            states = [item for state in states for item in self.list_successors(state, call)]
+            if call["function"] == "close" or (call["function"] == "open" and call["error"]):
                 for state in states:
                     state.handles.pop(handle, None)
             states = merge_states(states)
             version_counts = [
-                len(inode.versions)
-                for state in states
-                for inode in state.inodes.values()
+                len(inode.versions) for state in states for inode in state.inodes.values()
             ]
             if max([len(states), *version_counts]) > MAX_STATE_COUNT:
-                self.counts["calls not checked, beyond MAX_STATE_COUNT"] += (
-                    len(calls) - index
-                )
+                self.counts["calls not checked, beyond MAX_STATE_COUNT"] += len(calls) - index
                 return
             if not states:
                 self.violations.append(f"{label}: no state explains {call}")
@@ -187,25 +153,16 @@ class RecordChecker:
 
     def select_files(self, snapshot_name, client_name):
         tree = self.trees[snapshot_name]
-        return {
-            path: entry[0] for path, entry in tree.items() if f"/{client_name}-" in path
-        }
+        return {path: entry[0] for path, entry in tree.items() if f"/{client_name}-" in path}
 
     def match_snapshots(self, label, snapshots, states, start, end):
         """`states` can be current from `start` to `end`. Removes the snapshots that are decided."""
-        for snapshot in [
-            snapshot for snapshot in snapshots if snapshot["start"] <= end
-        ]:
+        for snapshot in [snapshot for snapshot in snapshots if snapshot["start"] <= end]:
             if snapshot["end"] < start:
                 snapshots.remove(snapshot)
                 if snapshot["differences"] is not None:
-                    entries = {
-                        path: snapshot["tree"].get(path)
-                        for path in snapshot["differences"]
-                    }
-                    self.violations.append(
-                        f"{label}: snapshot {snapshot['name']} has {entries}"
-                    )
+                    entries = {path: snapshot["tree"].get(path) for path in snapshot["differences"]}
+                    self.violations.append(f"{label}: snapshot {snapshot['name']} has {entries}")
                 continue
             candidates = [state.list_differences(snapshot["tree"]) for state in states]
             if snapshot["differences"]:
@@ -219,44 +176,31 @@ class RecordChecker:
         """Each path that no line of `snapshot diff` names must be the same in both snapshots."""
         old_tree, new_tree = (self.trees[name] for name in event["names"])
         lines = [
-            [kind, *(f"p/{path}".rstrip("/") for path in paths)]
-            for kind, *paths in event["lines"]
+            [kind, *(f"p/{path}".rstrip("/") for path in paths)] for kind, *paths in event["lines"]
         ]
         renames = {line[1]: line[2] for line in lines if line[0] == "R"}
         sources = {target: source for source, target in renames.items()}
         for path, (entry, times) in new_tree.items():
-            old_entry, old_times = old_tree.get(
-                translate_path(path, sources), (None, [None])
-            )
+            old_entry, old_times = old_tree.get(translate_path(path, sources), (None, [None]))
             is_listed = ["+", path] in lines or ["M", path] in lines
             if not is_listed and (omit_links(old_entry), old_times[0]) != (
                 omit_links(entry),
                 times[0],
             ):
                 change = f"{old_entry} {old_times} to {entry} {times}"
-                self.violations.append(
-                    f"the diff of {event['names']} omits {path}: {change}"
-                )
+                self.violations.append(f"the diff of {event['names']} omits {path}: {change}")
         for path in old_tree:
-            if ["-", path] not in lines and translate_path(
-                path, renames
-            ) not in new_tree:
-                self.violations.append(
-                    f"the diff of {event['names']} omits the removal of {path}"
-                )
+            if ["-", path] not in lines and translate_path(path, renames) not in new_tree:
+                self.violations.append(f"the diff of {event['names']} omits the removal of {path}")
 
     def check_events(self):
         for read in self.events["snapshot_read"]:
             tree = self.trees.setdefault(read["name"], read["tree"])
             if tree != read["tree"]:
                 paths = [
-                    path
-                    for path in tree | read["tree"]
-                    if tree.get(path) != read["tree"].get(path)
+                    path for path in tree | read["tree"] if tree.get(path) != read["tree"].get(path)
                 ]
-                self.violations.append(
-                    f"snapshot {read['name']} has changed at {paths[:5]}"
-                )
+                self.violations.append(f"snapshot {read['name']} has changed at {paths[:5]}")
         for event in self.events["diff"] + self.events["full_diff"]:
             if set(event["names"]) <= set(self.trees):
                 self.check_diff(event)
@@ -264,13 +208,9 @@ class RecordChecker:
             if not self.has_fault(event["node"], event["start"], event["end"]):
                 self.violations.append(f"a snapshot is unreadable: {event}")
         for event in self.events["command"]:
-            is_failure = event["exit_code"] and not EXPECTED_REFUSAL.search(
-                event["output"]
-            )
+            is_failure = event["exit_code"] and not EXPECTED_REFUSAL.search(event["output"])
             if is_failure or "warning" in event["output"]:
-                self.notes[" ".join(event["arguments"][:2])].append(
-                    event["output"][-200:]
-                )
+                self.notes[" ".join(event["arguments"][:2])].append(event["output"][-200:])
         self.counts.update({kind: len(events) for kind, events in self.events.items()})
 
 

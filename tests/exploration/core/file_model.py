@@ -50,9 +50,7 @@ def require_result(call, expected):
 class State:
     """Each apply_FUNCTION method gets a call that has succeeded, or may have taken effect."""
 
-    names: dict = field(
-        default_factory=lambda: dict.fromkeys(SHARED_DIRECTORIES, DIRECTORY)
-    )
+    names: dict = field(default_factory=lambda: dict.fromkeys(SHARED_DIRECTORIES, DIRECTORY))
     handles: dict = field(default_factory=dict)
     inodes: dict = field(default_factory=dict)
 
@@ -77,12 +75,8 @@ class State:
     def filter_versions(self, key, predicate, is_commit=False):
         inode = self.inodes[key]
         if not (versions := frozenset(filter(predicate, inode.versions))):
-            expected = [
-                (get_digest(version.data), *version[1:]) for version in inode.versions
-            ]
-            raise Mismatch(
-                f"inode {key} has {self.count_links(key)} links and {expected!r:.900}"
-            )
+            expected = [(get_digest(version.data), *version[1:]) for version in inode.versions]
+            raise Mismatch(f"inode {key} has {self.count_links(key)} links and {expected!r:.900}")
         rollbacks = frozenset() if is_commit else inode.rollbacks
         self.update_inode(key, versions=versions, rollbacks=rollbacks)
 
@@ -113,9 +107,7 @@ class State:
 
     def commit_for_name(self, key):
         if key != DIRECTORY:
-            self.filter_versions(
-                key, lambda version: not version.is_marked, is_commit=True
-            )
+            self.filter_versions(key, lambda version: not version.is_marked, is_commit=True)
 
     def clear_mark(self, key):
         self.change_versions(key, lambda version: version._replace(is_marked=False))
@@ -148,19 +140,14 @@ class State:
             if handle in version.lost_handles
             else version._replace(
                 data=write_bytes(
-                    version.data,
-                    len(version.data) if flags & os.O_APPEND else offset,
-                    part,
+                    version.data, len(version.data) if flags & os.O_APPEND else offset, part
                 )
             )
             for version in inode.versions
         )
         rollbacks = frozenset(
-            version._replace(
-                is_marked=True, lost_handles=version.lost_handles | {handle}
-            )
-            for version in inode.versions
-            | (inode.rollbacks if is_continued else frozenset())
+            version._replace(is_marked=True, lost_handles=version.lost_handles | {handle})
+            for version in inode.versions | (inode.rollbacks if is_continued else frozenset())
         )
         self.update_inode(
             key,
@@ -175,24 +162,15 @@ class State:
 
     def apply_fsync(self, call, handle):
         key = self.get_open_inode(call, handle)
-        self.filter_versions(
-            key, lambda version: handle not in version.lost_handles, True
-        )
+        self.filter_versions(key, lambda version: handle not in version.lost_handles, True)
 
     def apply_close(self, call, handle):
         key = self.get_open_inode(call, handle)
         inode = self.inodes[key]
-        if any(
-            handle in version.lost_handles
-            for version in inode.rollbacks | inode.versions
-        ):
-            self.filter_versions(
-                key, lambda version: handle not in version.lost_handles
-            )
+        if any(handle in version.lost_handles for version in inode.rollbacks | inode.versions):
+            self.filter_versions(key, lambda version: handle not in version.lost_handles)
             rollbacks = [
-                version
-                for version in inode.rollbacks
-                if handle not in version.lost_handles
+                version for version in inode.rollbacks if handle not in version.lost_handles
             ]
             self.update_inode(key, rollbacks=frozenset(rollbacks))
 
@@ -222,16 +200,12 @@ class State:
         self.filter_versions(self.get_open_inode(call, handle), matches_version)
 
     def matches_status(self, key, version, status):
-        has_links = (
-            self.inodes[key].is_in_removed_tree or self.count_links(key) == status[2]
-        )
+        has_links = self.inodes[key].is_in_removed_tree or self.count_links(key) == status[2]
         return [len(version.data), version.mode] == status[:2] and has_links
 
     def check_status(self, key, status):
         if DIRECTORY not in (key, status):
-            self.filter_versions(
-                key, lambda version: self.matches_status(key, version, status)
-            )
+            self.filter_versions(key, lambda version: self.matches_status(key, version, status))
         elif key != status:
             raise Mismatch(f"expected {key}")
 
@@ -268,9 +242,7 @@ class State:
             return "EEXIST"
         if flags == RENAME_EXCHANGE and target not in self.names:
             return "ENOENT"
-        if is_below(target, source) or (
-            flags == RENAME_EXCHANGE and is_below(source, target)
-        ):
+        if is_below(target, source) or (flags == RENAME_EXCHANGE and is_below(source, target)):
             return "EINVAL"
         if flags != RENAME_EXCHANGE and source != target and self.has_entries(target):
             return "ENOTEMPTY"
@@ -283,11 +255,7 @@ class State:
     def apply_rename(self, call, source, target, flags):
         require_result(call, self.get_rename_error(source, target, flags))
         key = self.names.get(source)
-        if (
-            call["error"]
-            or source == target
-            or key == self.names.get(target) != DIRECTORY
-        ):
+        if call["error"] or source == target or key == self.names.get(target) != DIRECTORY:
             return
         self.commit_for_name(key)
         source_tree, target_tree = self.pop_tree(source), self.pop_tree(target)
@@ -321,33 +289,23 @@ class State:
 
     def apply_getxattr(self, call, path):
         if key := self.find_inode(call, path):
-            self.filter_versions(
-                key, lambda version: version.attribute == call["result"]
-            )
+            self.filter_versions(key, lambda version: version.attribute == call["result"])
 
     def apply_clear_mark(self, call, path):
         if call["error"] == "ENODATA" and path in self.names:
-            self.filter_versions(
-                self.names[path], lambda version: not version.is_marked
-            )
+            self.filter_versions(self.names[path], lambda version: not version.is_marked)
         elif key := self.find_inode(call, path):
             self.clear_mark(key)
 
     def apply_list(self, call, path):
         if self.find_inode(call, path):
-            names = [
-                os.path.basename(name)
-                for name in self.names
-                if os.path.dirname(name) == path
-            ]
+            names = [os.path.basename(name) for name in self.names if os.path.dirname(name) == path]
             if sorted(names) != call["result"]:
                 raise Mismatch(f"expected {sorted(names)}")
 
     def list_differences(self, tree):
         """Returns the paths at which a snapshot of the project p cannot show this state."""
-        paths = {path for path in self.names if is_below(path, "p")} - set(
-            SHARED_DIRECTORIES
-        )
+        paths = {path for path in self.names if is_below(path, "p")} - set(SHARED_DIRECTORIES)
 
         def matches_entry(key, entry):
             if DIRECTORY in (key, entry):
@@ -359,8 +317,6 @@ class State:
             )
 
         changed = [
-            path
-            for path in paths & set(tree)
-            if not matches_entry(self.names[path], tree[path])
+            path for path in paths & set(tree) if not matches_entry(self.names[path], tree[path])
         ]
         return [*changed, *paths ^ set(tree)]

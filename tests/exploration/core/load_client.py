@@ -117,9 +117,7 @@ class Calls:
 
     def link_handle(self, handle, path):
         source = f"/proc/self/fd/{self.descriptors[handle]}".encode()
-        call_libc(
-            "linkat", AT_FDCWD, source, AT_FDCWD, self.get_path(path).encode(), 0x400
-        )
+        call_libc("linkat", AT_FDCWD, source, AT_FDCWD, self.get_path(path).encode(), 0x400)
 
     def stat(self, path):
         return describe_status(os.stat(self.get_path(path)))
@@ -174,9 +172,7 @@ class Client:
         )
         self.all_nodes = settings["nodes"]
         if settings["isolate"]:
-            self.all_nodes = (
-                self.all_nodes[1:] if int(name[1:]) % 2 else self.all_nodes[:1]
-            )
+            self.all_nodes = self.all_nodes[1:] if int(name[1:]) % 2 else self.all_nodes[:1]
         self.nodes = self.random.sample(self.all_nodes, min(len(self.all_nodes), 3))
         self.node = self.nodes[0]
         self.handles = {}
@@ -188,12 +184,7 @@ class Client:
         """Returns the call's record."""
         node = node or self.node
         self.calls.mount_point = self.directory / node
-        entry = {
-            "function": function,
-            "arguments": arguments,
-            "node": node,
-            "error": None,
-        }
+        entry = {"function": function, "arguments": arguments, "node": node, "error": None}
         entry["start"] = time.monotonic()
         try:
             entry["result"] = getattr(self.calls, function)(*arguments)
@@ -207,9 +198,7 @@ class Client:
     def run_handle_call(self, function, handle, *arguments):
         if handle not in self.handles:
             return
-        entry = self.run_call(
-            function, handle, *arguments, node=self.handles[handle][0]
-        )
+        entry = self.run_call(function, handle, *arguments, node=self.handles[handle][0])
         if function == "close":
             del self.handles[handle]
         elif entry["error"] in ("EIO", "ENOTCONN", "ESTALE"):
@@ -230,17 +219,11 @@ class Client:
 
     def choose_file(self):
         is_shared = self.random.random() < 0.65
-        parent = (
-            self.random.choice(SHARED_DIRECTORIES)
-            if is_shared
-            else self.choose_directory()
-        )
+        parent = self.random.choice(SHARED_DIRECTORIES) if is_shared else self.choose_directory()
         return f"{parent}/{self.name}-f" + self.random.choice(["0", "0", "1", "0.tmp"])
 
     def choose_size(self):
-        size = self.random.randrange(
-            self.random.choice([100, 5000, 20000, 150000, 700000])
-        )
+        size = self.random.randrange(self.random.choice([100, 5000, 20000, 150000, 700000]))
         return size & ~4095 if self.random.random() < 0.3 else size
 
     def write_data(self, handle):
@@ -277,9 +260,7 @@ class Client:
         if is_unnamed:
             handle = self.open_file(os.path.dirname(path), os.O_TMPFILE | os.O_RDWR)
         else:
-            handle = self.open_file(
-                f"{path}.tmp", os.O_CREAT | os.O_TRUNC | os.O_WRONLY
-            )
+            handle = self.open_file(f"{path}.tmp", os.O_CREAT | os.O_TRUNC | os.O_WRONLY)
         self.write_data(handle)
         for function in ("fsync", "close"):
             self.interrupt_publish(handle, path)
@@ -295,16 +276,8 @@ class Client:
         if len(self.handles) < 2 or self.random.random() < 0.15:
             flags = self.random.choice(
                 [os.O_RDONLY] * 3
-                + [
-                    os.O_RDWR | os.O_CREAT,
-                    os.O_WRONLY | os.O_CREAT,
-                    os.O_RDWR | os.O_TRUNC,
-                ]
-                + [
-                    os.O_RDWR | os.O_APPEND,
-                    os.O_WRONLY | os.O_APPEND,
-                    os.O_RDWR | os.O_SYNC,
-                ]
+                + [os.O_RDWR | os.O_CREAT, os.O_WRONLY | os.O_CREAT, os.O_RDWR | os.O_TRUNC]
+                + [os.O_RDWR | os.O_APPEND, os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_SYNC]
             )
             self.open_file(self.choose_file(), flags)
             return
@@ -325,9 +298,7 @@ class Client:
             case "truncate":
                 self.run_handle_call(function, handle, self.choose_size())
             case "punch":
-                self.run_handle_call(
-                    function, handle, self.choose_size(), self.choose_size() + 1
-                )
+                self.run_handle_call(function, handle, self.choose_size(), self.choose_size() + 1)
             case _:
                 self.run_handle_call(function, handle)
 
@@ -340,16 +311,12 @@ class Client:
             if self.has_batch:
                 self.run_call("unlink", path)
             else:
-                self.run_handle_call(
-                    "close", self.open_file(path, os.O_CREAT | os.O_WRONLY)
-                )
+                self.run_handle_call("close", self.open_file(path, os.O_CREAT | os.O_WRONLY))
         self.has_batch = not self.has_batch
 
     def is_avoided(self, node):
         """Keeps most clients from blocking on a node that has a fault."""
-        return (
-            self.directory / f"{node}.faulty"
-        ).exists() and self.random.random() < 0.995
+        return (self.directory / f"{node}.faulty").exists() and self.random.random() < 0.995
 
     def run_step(self):
         if self.random.random() < 0.3:
@@ -370,14 +337,7 @@ class Client:
             "publish": (8, self.publish_file),
             "verify": (12, self.verify_file, path),
             "batch": (0.2, self.change_batch),
-            "move": (
-                1.5,
-                self.run_call,
-                "rename",
-                directory,
-                self.choose_directory(),
-                flags,
-            ),
+            "move": (1.5, self.run_call, "rename", directory, self.choose_directory(), flags),
         }
         for weight, *call in [
             (5, "rename", path, other_path, flags),
@@ -387,21 +347,14 @@ class Client:
             (1, "rmdir", directory),
             (0.3, "remove_tree", directory),
             (2, "chmod", path, 0o600 | self.random.randrange(64)),
-            (
-                2,
-                "setxattr",
-                path,
-                str(self.random.random()) * self.random.choice([1, 30]),
-            ),
+            (2, "setxattr", path, str(self.random.random()) * self.random.choice([1, 30])),
             (2, "getxattr", path),
             (2, "clear_mark", path),
             (5, "stat", path),
             (3, "list", os.path.dirname(path)),
         ]:
             steps[call[0]] = (weight, self.run_call, *call)
-        weights = [
-            self.settings["weights"].get(name, step[0]) for name, step in steps.items()
-        ]
+        weights = [self.settings["weights"].get(name, step[0]) for name, step in steps.items()]
         _, function, *arguments = self.random.choices(list(steps.values()), weights)[0]
         function(*arguments)
 

@@ -35,10 +35,7 @@ def read_tree(root, path="p"):
             tree |= read_tree(f"{root}/{name}", f"{path}/{name}")
         else:
             with open(f"{root}/{name}", "rb", buffering=0) as file:
-                entry += [
-                    read_digest(file.fileno())[1],
-                    read_attribute(f"{root}/{name}"),
-                ]
+                entry += [read_digest(file.fileno())[1], read_attribute(f"{root}/{name}")]
         tree[f"{path}/{name}"] = [entry, [status.st_mtime_ns, status.st_ctime_ns]]
     return tree
 
@@ -61,9 +58,7 @@ class LoadRun:
 
     def choose_mount(self):
         nodes = self.nodes[self.options.isolate :]
-        nodes = [
-            node for node in nodes if not (self.directory / f"{node}.faulty").exists()
-        ]
+        nodes = [node for node in nodes if not (self.directory / f"{node}.faulty").exists()]
         return self.directory / self.random.choice(nodes or self.nodes)
 
     def run_command(self, *arguments):
@@ -82,56 +77,38 @@ class LoadRun:
         start, mount_point = time.monotonic(), self.choose_mount()
         try:
             tree = read_tree(f"{mount_point}/p/.snapshots/{name}")
-            self.record_event(
-                "snapshot_read", start, name=name, tree=tree, node=mount_point.name
-            )
+            self.record_event("snapshot_read", start, name=name, tree=tree, node=mount_point.name)
         except OSError as error:
-            self.record_event(
-                "snapshot_error", start, error=str(error), node=mount_point.name
-            )
+            self.record_event("snapshot_error", start, error=str(error), node=mount_point.name)
 
     def compare_snapshots(self, old_name, new_name):
         paths = f"{self.choose_mount()}/p@{old_name}", f"@{new_name}"
         start = time.monotonic()
-        result = self.cluster.run_command(
-            self.cluster.binary, "snapshot", "diff", *paths
-        )
+        result = self.cluster.run_command(self.cluster.binary, "snapshot", "diff", *paths)
         if result.returncode == 0:
             lines = [line.split("\t") for line in result.stdout.splitlines()]
             kind = "full_diff" if result.stderr else "diff"
             self.record_event(
-                kind,
-                start,
-                names=[old_name, new_name],
-                lines=lines,
-                notice=result.stderr,
+                kind, start, names=[old_name, new_name], lines=lines, notice=result.stderr
             )
 
     def run_snapshots(self):
         while time.monotonic() < self.end_time:
             start = time.monotonic()
             name = f"s{start:.3f}"
-            if self.run_command(
-                "snapshot", "create", f"{self.choose_mount()}/p@{name}"
-            ):
+            if self.run_command("snapshot", "create", f"{self.choose_mount()}/p@{name}"):
                 self.record_event("snapshot", start, name=name)
                 self.snapshots.append(name)
-                self.compare_snapshots(
-                    self.random.choice(self.snapshots[:-1] or [name]), name
-                )
+                self.compare_snapshots(self.random.choice(self.snapshots[:-1] or [name]), name)
                 self.read_snapshot(name)
             if len(self.snapshots) > 5:
                 name = self.snapshots.pop(self.random.randrange(len(self.snapshots)))
                 self.read_snapshot(name)
-                self.run_command(
-                    "snapshot", "delete", f"{self.choose_mount()}/p@{name}"
-                )
+                self.run_command("snapshot", "delete", f"{self.choose_mount()}/p@{name}")
             time.sleep(self.random.uniform(0, 1))
 
     def inject_device_fault(self, fault, node, duration):
-        kind = self.random.choice(
-            ["read", "write", "caw", "write,caw", "read,write,caw"]
-        )
+        kind = self.random.choice(["read", "write", "caw", "write,caw", "read,write,caw"])
         count = ["--count", self.random.choice([1, 3, 20])]
         short_duration = self.random.uniform(0, 2)
         arguments, duration = {
@@ -139,10 +116,7 @@ class LoadRun:
             "hold": (["--hold", *self.random.choice([[], count])], duration),
             "drop": (["--drop-reply", *count], 17),
             "slow": (["--jitter", "200ms"], duration),
-            "medium": (
-                ["--fail", *self.random.choice([[], count, count])],
-                short_duration,
-            ),
+            "medium": (["--fail", *self.random.choice([[], count, count])], short_duration),
             "no_space": (["--no-space"], short_duration),
         }[fault]
         kind = "write,caw" if fault == "no_space" else kind
@@ -170,9 +144,7 @@ class LoadRun:
         return arguments
 
     def inject_thin_pool(self, duration):
-        self.cluster.inject_fault(
-            "--no-space", "--duration", f"{int(duration * 1000)}ms"
-        )
+        self.cluster.inject_fault("--no-space", "--duration", f"{int(duration * 1000)}ms")
         time.sleep(duration)
 
     def inject_fill(self, duration):
@@ -221,9 +193,7 @@ class LoadRun:
 
     def inject_fault(self, fault, node):
         """Returns the fault's details once it has ended."""
-        duration = self.options.lease_seconds * self.random.choice(
-            [0.1, 0.5, 0.8, 0.9, 1.3]
-        )
+        duration = self.options.lease_seconds * self.random.choice([0.1, 0.5, 0.8, 0.9, 1.3])
         if fault in ("kill", "stop"):
             signal_number = signal.SIGKILL if fault == "kill" else signal.SIGTERM
             exit_code = self.cluster.stop_node(node, signal_number)
@@ -237,9 +207,7 @@ class LoadRun:
         elif fault == "evict":
             self.run_command("evict", self.cluster.device, node)
         elif fault == "array_stall":
-            self.cluster.inject_fault(
-                "--stall", "--duration", f"{int(duration * 1000)}ms"
-            )
+            self.cluster.inject_fault("--stall", "--duration", f"{int(duration * 1000)}ms")
             time.sleep(duration)
         elif fault in ("sectors", "thin_pool", "fill", "array_crash", "power_loss"):
             return getattr(self, f"inject_{fault}")(duration)
@@ -265,9 +233,7 @@ class LoadRun:
             for project in "pq":
                 (self.directory / node / project).symlink_to(project)
         self.start_server()
-        self.cluster.run_tool(
-            "mkfs", "--lease-period", f"{self.options.lease_seconds}s"
-        )
+        self.cluster.run_tool("mkfs", "--lease-period", f"{self.options.lease_seconds}s")
         root, *_ = [self.cluster.mount_node(node) for node in self.nodes]
         for directory in SHARED_DIRECTORIES:
             os.makedirs(f"{root}/{directory}")
@@ -278,10 +244,7 @@ class LoadRun:
             )
 
     def start_clients(self):
-        settings = vars(self.options) | {
-            "directory": self.directory,
-            "nodes": self.nodes,
-        }
+        settings = vars(self.options) | {"directory": self.directory, "nodes": self.nodes}
         settings_path = self.output_directory / "settings.json"
         settings_path.write_text(json.dumps(settings, default=str))
         command = [sys.executable, "-B", DIRECTORY / "load_client.py", settings_path]
@@ -294,10 +257,7 @@ class LoadRun:
         self.create_cluster()
         client_ids = self.start_clients()
         self.end_time = time.monotonic() + self.options.seconds
-        tasks = {
-            "snapshots": self.run_snapshots,
-            "administration": self.run_administration,
-        }
+        tasks = {"snapshots": self.run_snapshots, "administration": self.run_administration}
         threads = [
             threading.Thread(target=task)
             for name, task in tasks.items()
@@ -318,9 +278,7 @@ class LoadRun:
         for name in self.snapshots:
             self.read_snapshot(name)
         self.run_command("status", self.cluster.device)
-        expect_equal(
-            set(self.cluster.stop_nodes().values()), {0}, "the nodes' exit codes"
-        )
+        expect_equal(set(self.cluster.stop_nodes().values()), {0}, "the nodes' exit codes")
         is_clean = self.run_command("fsck", "--verify-data", self.cluster.device)
         expect_equal(is_clean, True, "the success of fsck")
 
@@ -335,40 +293,24 @@ def run_cluster(cluster):
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "output_directory", type=lambda path: pathlib.Path(path).resolve()
-    )
-    parser.add_argument(
-        "--binary", type=os.path.abspath, default=run_regressions.BINARY
-    )
+    parser.add_argument("output_directory", type=lambda path: pathlib.Path(path).resolve())
+    parser.add_argument("--binary", type=os.path.abspath, default=run_regressions.BINARY)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--clients", type=int, default=8)
-    parser.add_argument(
-        "--pause", type=float, default=0.002, help="seconds between steps"
-    )
+    parser.add_argument("--pause", type=float, default=0.002, help="seconds between steps")
     parser.add_argument("--lease-seconds", type=int, default=20)
     parser.add_argument("--size", default="2G")
     parser.add_argument("--quota", default="1G", help="of each of the two projects")
     parser.add_argument("--latency", default="100us")
     parser.add_argument("--faults", default=FAULTS, help="see README.md")
     parser.add_argument("--concurrent-faults", type=int, default=1)
-    parser.add_argument(
-        "--fault-interval", type=float, default=3, help="mean, in seconds"
-    )
-    parser.add_argument(
-        "--omit", nargs="*", default=[], help="snapshots or administration"
-    )
-    parser.add_argument(
-        "--weights", type=json.loads, default={}, help='such as {"link": 0}'
-    )
-    parser.add_argument(
-        "--trim", action="store_true", help="also run trim, and hold its commands"
-    )
-    parser.add_argument(
-        "--isolate", action="store_true", help="fail only n0; see README.md"
-    )
+    parser.add_argument("--fault-interval", type=float, default=3, help="mean, in seconds")
+    parser.add_argument("--omit", nargs="*", default=[], help="snapshots or administration")
+    parser.add_argument("--weights", type=json.loads, default={}, help='such as {"link": 0}')
+    parser.add_argument("--trim", action="store_true", help="also run trim, and hold its commands")
+    parser.add_argument("--isolate", action="store_true", help="fail only n0; see README.md")
     parser.add_argument("--reservations", action="store_true")
     parser.add_argument("-o", "--mount-options", default="")
     parser.set_defaults(control=False, verbose=False, min_lease_seconds=0)

@@ -2,29 +2,11 @@
 #include <filesystem>
 
 #include "cli/command.h"
-#include "tools/admin/mount_list.h"
 #include "tools/admin/node_client.h"
 #include "tools/admin/text.h"
 
 namespace diskbound {
 namespace {
-
-// The node would remove what a mount hides or makes read-only.
-Status CheckContainsNoMount(const std::filesystem::path& parent, const std::string& name) {
-  std::error_code error;
-  const std::string prefix = std::filesystem::canonical(parent, error) / name / "";
-  if (error) {
-    return MakeError(error.value(), "cannot resolve {}: {}", QuoteText(parent.string()),
-                     error.message());
-  }
-  ASSIGN_OR_RETURN(const std::vector<MountDescription> mounts, ListProcessMounts());
-  for (const MountDescription& mount : mounts) {
-    if ((mount.mount_point + "/").starts_with(prefix)) {
-      return MakeError(EBUSY, "{} is a mount point", QuoteText(mount.mount_point));
-    }
-  }
-  return {};
-}
 
 Status RequestTreeRemoval(std::string text) {
   while (text.size() > 1 && text.ends_with('/')) {
@@ -36,7 +18,6 @@ Status RequestTreeRemoval(std::string text) {
     return MakeError(EINVAL, "expected a path that ends with the name of a directory");
   }
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  RETURN_IF_ERROR(CheckContainsNoMount(parent, name));
   RETURN_IF_ERROR(CallNode(parent, admin_protocol::kRemoveTree, NodeAccess::kChange,
                            Bytes(name.begin(), name.end())));
   return {};

@@ -129,6 +129,24 @@ TEST(RecordSizeTest, OrphanFitsTheCursorOfTheHighestTree) {
   EXPECT_GE(CountSpareBytesOfTaggedIntent(previous, next), 0);
 }
 
+TEST(RecordSizeTest, RemovedTreeFitsAllApprovals) {
+  constexpr size_t kMaxCursorSize = 48;
+  Inode linked = MakeLargestInode();
+  linked.mode = S_IFDIR;
+  linked.extents.clear();
+  Inode removed = linked;
+  removed.link_count = 0;
+  removed.is_removed_tree = true;
+  FillFields(0x22, removed.change_time, removed.former_project, removed.former_epoch,
+             removed.removal.step_count, removed.removal.uid);
+  removed.removal.approved_hashes.assign(TreeRemoval::kMaxHashCount, UINT64_MAX);
+  EXPECT_GE(CountSpareBytesOfTaggedIntent(linked, removed), 0);
+  removed.removal.cursor.assign(kMaxCursorSize, 1);
+  Inode finished = removed;
+  finished.removal = {.is_finished = true};
+  EXPECT_GE(CountSpareBytesOfTaggedIntent(removed, finished), 0);
+}
+
 TEST(RecordSizeTest, FullLeafFitsItsSplit) {
   const auto make_leaf = [](size_t size) {
     LeafBucket leaf = {{{.name = std::string(NAME_MAX, 'a')}, {}}};

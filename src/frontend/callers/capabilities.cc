@@ -1,51 +1,116 @@
 #include "frontend/callers/capabilities.h"
 
+#include <linux/capability.h>
+
+#include <iterator>
 #include <sstream>
 
 #include "base/text_file.h"
+#include "frontend/callers/system_call.h"
 
 namespace diskbound {
 namespace {
 
-// Returns the text that follows `label` in `status`, which is empty if that has no such field.
+struct ThreadAuthority {
+  uint32_t filesystem_uid = 0;
+  Authority authority;
+};
+
+// Returns the rest of the line that starts with `label`, which is empty if `status` has none.
 std::istringstream FindStatusField(const std::string& status, std::string_view label) {
   const size_t index = status.find(label);
-  return std::istringstream(index == std::string::npos ? "" : status.substr(index + label.size()));
+  if (index == std::string::npos) {
+    return {};
+  }
+  const size_t begin = index + label.size();
+  return std::istringstream(status.substr(begin, status.find('\n', begin) - begin));
 }
 
-// `map` is the uid_map or gid_map of another user namespace, and `id` one of this namespace.
-bool IsIdMapped(const std::string& map, uint32_t id) {
-  std::istringstream stream(map);
-  for (uint64_t inner_id = 0, outer_id = 0, count = 0; stream >> inner_id >> outer_id >> count;) {
-    if (id >= outer_id && id < outer_id + count) {
-      return true;
-    }
+// `process` is a directory in /proc, and `kind` is "uid" or "gid".
+std::string ReadIdMapText(const std::filesystem::path& process, std::string_view kind) {
+  return ReadTextFile(process / fmt::format("{}_map", kind)).value_or("");
+}
+
+IdMap ReadIdMap(const std::filesystem::path& process, std::string_view kind) {
+  IdMap map = {.ranges = {}};
+  std::istringstream lines(ReadIdMapText(process, kind));
+  for (IdRange range; lines >> range.namespace_id >> range.host_id >> range.count;) {
+    map.ranges.push_back(range);
   }
-  return false;
+  if (const auto text = ReadTextFile(fmt::format("/proc/sys/kernel/overflow{}", kind))) {
+    std::istringstream(*text) >> map.overflow_id;
+  }
+  return map;
+}
+
+bool IsInOwnUserNamespace(const std::filesystem::path& process) {
+  std::error_code error;
+  static const auto own_link = std::filesystem::read_symlink("/proc/self/ns/user", error);
+  const auto link = std::filesystem::read_symlink(process / "ns/user", error);
+  // Reading the link takes the permission to trace the thread.
+  return error ? ReadIdMapText(process, "uid") == ReadIdMapText("/proc/self", "uid")
+               : link == own_link;
+}
+
+std::optional<ThreadAuthority> ReadThreadAuthority(pid_t thread_id) {
+  const std::filesystem::path process = fmt::format("/proc/{}", thread_id);
+  const std::string status = ReadTextFile(process / "status").value_or("");
+  ThreadAuthority thread;
+  // The real, effective and saved uid precede the filesystem uid.
+  uint32_t ignored_uid = 0;
+  if (!(FindStatusField(status, "\nUid:") >> ignored_uid >> ignored_uid >> ignored_uid >>
+        thread.filesystem_uid)) {
+    return std::nullopt;
+  }
+  Authority& authority = thread.authority;
+  FindStatusField(status, "\nCapEff:") >> std::hex >> authority.capabilities;
+  std::istringstream groups = FindStatusField(status, "\nGroups:");
+  authority.groups.assign(std::istream_iterator<uint32_t>(groups), {});
+  authority.has_all_groups = true;
+  authority.is_in_host_namespace = IsInOwnUserNamespace(process);
+  if (!authority.is_in_host_namespace) {
+    authority.uid_map = ReadIdMap(process, "uid");
+    authority.gid_map = ReadIdMap(process, "gid");
+  }
+  return thread;
+}
+
+bool IsThreadInOverlay(pid_t thread_id) {
+  // Until the thread sleeps, the saved stack is that of its previous sleep.
+  const SystemCall::State state = InspectThread(thread_id).state;
+  return (state == SystemCall::State::kSleeping || state == SystemCall::State::kUringWorker) &&
+         ReadTextFile(fmt::format("/proc/{}/stack", thread_id)).value_or("").find("] ovl_") !=
+             std::string::npos;
 }
 
 }  // namespace
 
+Authority ReadAuthority(pid_t thread_id, uint32_t uid) {
+  std::optional<ThreadAuthority> thread = ReadThreadAuthority(thread_id);
+  return thread && thread->filesystem_uid == uid ? std::move(thread->authority) : Authority();
+}
+
 bool HasThreadCapability(pid_t thread_id, uint32_t uid, int capability,
                          std::optional<FileOwner> owner) {
-  const auto read_file = [&](std::string_view name) {
-    return ReadTextFile(fmt::format("/proc/{}/{}", thread_id, name)).value_or("");
-  };
-  const std::string status = read_file("status");
-  uint64_t effective_set = 0;
-  FindStatusField(status, "\nCapEff:") >> std::hex >> effective_set;
-  // The real, effective, saved and filesystem uid.
-  std::array<int64_t, 4> uids = {-1, -1, -1, -1};
-  FindStatusField(status, "\nUid:") >> uids[0] >> uids[1] >> uids[2] >> uids[3];
-  // access(2) and io_uring can send a request with other credentials than those in /proc.
-  if ((effective_set >> capability & 1) == 0 || uids[3] != uid) {
+  // The kernel leaves only the set-id bits to the node. Writeback has no thread.
+  if (uid == 0 && (capability != CAP_FSETID || thread_id == 0)) {
+    return true;
+  }
+  const std::optional<ThreadAuthority> thread = ReadThreadAuthority(thread_id);
+  if (!thread) {
     return false;
   }
-  static const std::string own_uid_map = ReadTextFile("/proc/self/uid_map").value_or("");
-  const std::string uid_map = read_file("uid_map");
-  // Any user has all capabilities in a new user namespace, but only over the ids that it maps.
-  return uid_map == own_uid_map ||
-         (owner && IsIdMapped(uid_map, owner->uid) && IsIdMapped(read_file("gid_map"), owner->gid));
+  // overlayfs and io_uring can send a request with other credentials than those in /proc. Whether a
+  // write through an overlay clears the bits depends on the thread, and not on the mounter.
+  if (thread->filesystem_uid != uid) {
+    return uid == 0 && (owner || thread->authority.HasCapability(capability, owner));
+  }
+  return thread->authority.HasCapability(capability, owner);
+}
+
+Task<bool> IsOverlayRequest(WorkerPool& workers, pid_t thread_id) {
+  const auto inspect = std::bind_front(IsThreadInOverlay, thread_id);
+  co_return (co_await workers.RunFunction(inspect)).value_or(false);
 }
 
 }  // namespace diskbound

@@ -81,6 +81,15 @@ bool SystemCall::MayBeRename() const {
                                   SYS_execveat, SYS_chroot, SYS_mount, SYS_inotify_add_watch}));
 }
 
+bool SystemCall::MayBeChown() const {
+#ifdef SYS_chown
+  if (IsAnyOf({SYS_chown, SYS_lchown})) {
+    return true;
+  }
+#endif
+  return number < 0 || IsAnyOf({SYS_fchown, SYS_fchownat});
+}
+
 bool SystemCall::ChecksOnlyPermissions() const {
 #ifdef SYS_stat
   if (IsAnyOf({SYS_stat, SYS_lstat})) {

@@ -34,6 +34,8 @@ struct SystemCall {
   [[nodiscard]] bool IsRename() const;
   // Also true for a call that is not decoded.
   [[nodiscard]] bool MayBeRename() const;
+  // Likewise.
+  [[nodiscard]] bool MayBeChown() const;
   // Whether the call uses attributes only for permission checks, unless filesystems are stacked.
   [[nodiscard]] bool ChecksOnlyPermissions() const;
   // Whether the call is a statx(2) that returns the kernel's attributes without a request.

@@ -9,16 +9,9 @@ namespace diskbound {
 namespace {
 
 bool IsAboveNestedMount(const std::string& name) {
-  std::set<std::filesystem::path> namespaces;
-  std::error_code error;
-  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
-       process.increment(error)) {
-    if (!namespaces.insert(std::filesystem::read_symlink(process->path() / "ns/mnt", error))
-             .second) {
-      continue;
-    }
+  for (const std::filesystem::path& process : ListMountViews()) {
     for (const std::filesystem::path& path :
-         ParseNestedMountPoints(ReadTextFile(process->path() / "mountinfo").value_or(""))) {
+         ParseNestedMountPoints(ReadTextFile(process / "mountinfo").value_or(""))) {
       if (std::find(path.begin(), path.end(), name) != path.end()) {
         return true;
       }

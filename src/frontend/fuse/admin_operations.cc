@@ -1,13 +1,31 @@
 #include "frontend/fuse/admin_operations.h"
 
+#include "frontend/linux/mount_table.h"
+
 namespace diskbound {
 namespace {
 
 using admin_protocol::Message;
 using admin_protocol::Operation;
 
-Task<Result<Bytes>> RemoveTree(Request& request, InodeId directory, Bytes argument) {
-  const EntryName entry = {directory, std::string(argument.begin(), argument.end())};
+// The kernel resolves no name of the tree, so the removal would include what a mount hides or makes
+// read-only.
+Task<Status> CheckTreeHasNoMount(Request& request, fuse_ino_t directory, std::string name) {
+  MountState& mount = request.GetMount();
+  const std::optional<std::string> parent = mount.node_ids.FindPath(directory);
+  if (!parent) {
+    co_return MakeError(ESTALE, "the path of its parent directory is unknown");
+  }
+  const auto check = std::bind_front(CheckNoMountInTree, request.GetThreadId(),
+                                     mount.holders.GetDevice().value_or(""), *parent + name);
+  co_return (co_await mount.workers.RunFunction(check))
+      .value_or(MakeError(ErrorKind::kUnavailable, "reading the mount points timed out"));
+}
+
+Task<Result<Bytes>> RemoveTree(Request& request, KernelInode directory, Bytes argument) {
+  const EntryName entry = {directory.id, std::string(argument.begin(), argument.end())};
+  CO_RETURN_IF_ERROR(CheckName(entry.name));
+  CO_RETURN_IF_ERROR(co_await CheckTreeHasNoMount(request, directory.node_id, entry.name));
   CO_RETURN_IF_ERROR(co_await request.GetFilesystem().RemoveTree(request.GetCaller(), entry));
   co_return Bytes();
 }
@@ -40,7 +58,7 @@ Task<Result<Bytes>> RunAdminOperation(Request& request, fuse_ino_t node_id,
     co_return MakeError(EROFS);
   }
   const std::span argument = std::span(message.data).first(message.size);
-  co_return co_await handler->second.run(request, request.GetInode(node_id),
+  co_return co_await handler->second.run(request, request.GetKernelInode(node_id),
                                          Bytes(argument.begin(), argument.end()));
 }
 

@@ -10,7 +10,7 @@ namespace diskbound {
 
 struct AdminHandler {
   // Returns the result. It must check the caller's permissions, and must not reply.
-  Task<Result<Bytes>> (*run)(Request& request, InodeId directory, Bytes argument) = nullptr;
+  Task<Result<Bytes>> (*run)(Request& request, KernelInode directory, Bytes argument) = nullptr;
   bool changes_volume = false;
 };
 

@@ -1,5 +1,6 @@
 // Serves protocol/backup_protocol.h.
 #include "frontend/fuse/admin_operations.h"
+#include "node/api/authority.h"
 #include "node/api/backups.h"
 
 namespace diskbound {
@@ -17,13 +18,18 @@ Status CheckUnreadResults(Request& request) {
              : MakeError(ENOBUFS, "programs have not read {} bytes of the node's results", size);
 }
 
-Task<Result<Bytes>> ServeFileFetch(Request& request, InodeId directory, Bytes argument) {
+Task<Result<Bytes>> ServeFileFetch(Request& request, KernelInode directory, Bytes argument) {
   CO_ASSIGN_OR_RETURN(auto fetch,
                       admin_protocol::DecodeValue<backup_protocol::FetchRequest>(argument));
   CO_ASSIGN_OR_RETURN(backup_protocol::FetchedFiles fetched,
                       co_await Backups(request.GetFilesystem())
-                          .FetchFiles(request.GetCaller(), directory, std::move(fetch)));
+                          .FetchFiles(request.GetCaller(), directory.id, std::move(fetch)));
   CO_RETURN_IF_ERROR(CheckUnreadResults(request));
+  const Authority& authority = *request.GetCaller().authority;
+  for (backup_protocol::FetchedFile& file : fetched.files) {
+    file.uid = authority.uid_map.GetVisibleId(file.uid);
+    file.gid = authority.gid_map.GetVisibleId(file.gid);
+  }
   Bytes result = std::move(fetched.data);
   const size_t data_size = result.size();
   Encoder encoder(result);
@@ -32,12 +38,12 @@ Task<Result<Bytes>> ServeFileFetch(Request& request, InodeId directory, Bytes ar
   co_return result;
 }
 
-Task<Result<Bytes>> ServeChangeHints(Request& request, InodeId root, Bytes argument) {
+Task<Result<Bytes>> ServeChangeHints(Request& request, KernelInode root, Bytes argument) {
   CO_ASSIGN_OR_RETURN(const auto snapshots,
                       admin_protocol::DecodeValue<backup_protocol::ChangeRequest>(argument));
   CO_ASSIGN_OR_RETURN(const backup_protocol::ChangeHints hints,
                       co_await Backups(request.GetFilesystem())
-                          .ListChangeHints(request.GetCaller(), root, snapshots));
+                          .ListChangeHints(request.GetCaller(), root.id, snapshots));
   CO_RETURN_IF_ERROR(CheckUnreadResults(request));
   co_return admin_protocol::EncodeValue(hints);
 }

@@ -6,6 +6,7 @@
 
 #include "base/bulk_protocol.h"
 #include "base/concurrency.h"
+#include "node/api/authority.h"
 
 namespace diskbound {
 namespace {
@@ -19,7 +20,7 @@ void AppendStructure(std::string& output, const auto& structure) {
   output.append(reinterpret_cast<const char*>(&structure), sizeof(structure));
 }
 
-EntryStatus ConvertToEntryStatus(const Attributes& attributes) {
+EntryStatus ConvertToEntryStatus(const Attributes& attributes, const Authority& authority) {
   return {.inode_number = attributes.id.block.GetValue(),
           .generation = attributes.id.allocation_id,
           .size = attributes.size,
@@ -28,8 +29,8 @@ EntryStatus ConvertToEntryStatus(const Attributes& attributes) {
           .modification_time = attributes.modification_time,
           .change_time = attributes.change_time,
           .mode = attributes.mode,
-          .uid = attributes.uid,
-          .gid = attributes.gid,
+          .uid = authority.uid_map.GetVisibleId(attributes.uid),
+          .gid = authority.gid_map.GetVisibleId(attributes.gid),
           .link_count = attributes.link_count,
           .device_number = attributes.device_number};
 }
@@ -98,7 +99,7 @@ Task<Status> ListWithAttributes(Request& request, fuse_ino_t node_id, uint64_t h
   const auto read_status = [&](auto& entry_and_status) -> Task<Status> {
     auto& [entry, status] = entry_and_status;
     const Result<Attributes> attributes = co_await ReadListedAttributes(request, directory, entry);
-    status = attributes ? ConvertToEntryStatus(*attributes)
+    status = attributes ? ConvertToEntryStatus(*attributes, *request.GetCaller().authority)
                         : EntryStatus{.error = static_cast<uint16_t>(attributes.error().code)};
     status.name_size = entry.name.size();
     co_return Status();

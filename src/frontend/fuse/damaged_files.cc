@@ -38,18 +38,13 @@ std::string FindOpenFilePath(pid_t thread_id, const std::optional<std::string>& 
 Task<std::string> DescribeNodeId(Request& request, fuse_ino_t node_id) {
   MountState& mount = request.GetMount();
   const uint64_t inode_number = request.GetInode(node_id).block.GetValue();
-  std::string path;
-  for (; node_id != FUSE_ROOT_ID && mount.node_ids.FindDirectory(node_id) && path.size() < PATH_MAX;
-       node_id = mount.node_ids.GetParent(node_id)) {
-    path.insert(0, "/" + mount.node_ids.GetName(node_id));
-  }
-  if (node_id == FUSE_ROOT_ID) {
-    co_return fmt::format("{:?}", path + "/");
+  if (const auto path = mount.node_ids.FindPath(node_id); path && path->size() <= PATH_MAX) {
+    co_return fmt::format("{:?}", *path);
   }
   // The node keeps no names of files, but the caller's descriptor has one.
   const auto find_path = std::bind_front(FindOpenFilePath, request.GetThreadId(),
                                          mount.holders.GetDevice(), inode_number);
-  path = (co_await mount.workers.RunFunction(find_path)).value_or("");
+  const std::string path = (co_await mount.workers.RunFunction(find_path)).value_or("");
   co_return path.empty() ? fmt::format("inode {}", inode_number) : fmt::format("{:?}", path);
 }
 

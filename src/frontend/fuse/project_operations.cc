@@ -16,7 +16,8 @@ Result<Bytes> EncodeResult(const Result<Value>& result) {
 }
 
 template <auto Method, typename... Argument>
-Task<Result<Bytes>> CallProjects(Request& request, InodeId directory, Bytes bytes) {
+Task<Result<Bytes>> CallProjects(Request& request, KernelInode subject, Bytes bytes) {
+  const InodeId directory = subject.id;
   if (IsSnapshotInode(directory)) {
     co_return MakeError(EINVAL, "a directory of a snapshot; expected one of a project");
   }

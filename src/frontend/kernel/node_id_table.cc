@@ -79,6 +79,22 @@ std::optional<InodeId> NodeIdTable::FindDirectory(uint64_t node_id) const {
                                                                  : std::nullopt;
 }
 
+std::optional<std::string> NodeIdTable::FindPath(uint64_t node_id) const {
+  std::vector<uint64_t> ancestors;
+  for (; node_id != FUSE_ROOT_ID; node_id = GetParent(node_id)) {
+    // A parent that the kernel has forgotten may have been reused, even for a descendant.
+    if (!FindDirectory(node_id) || ancestors.size() == entries_.size()) {
+      return std::nullopt;
+    }
+    ancestors.push_back(node_id);
+  }
+  std::string path = "/";
+  for (; !ancestors.empty(); ancestors.pop_back()) {
+    path.append(GetName(ancestors.back())).push_back('/');
+  }
+  return path;
+}
+
 void NodeIdTable::RecordAttributes(uint64_t node_id, const Attributes& attributes) {
   Entry& entry = entries_.at(node_id - 1);
   if (!S_ISREG(attributes.mode)) {

@@ -54,6 +54,8 @@ class NodeIdTable {
   [[nodiscard]] const std::string& GetName(uint64_t node_id) const {
     return entries_.at(node_id - 1).name;
   }
+  // Returns the path of that dentry from the volume's root, with a slash at both ends.
+  [[nodiscard]] std::optional<std::string> FindPath(uint64_t node_id) const;
   // Ignores an id that is invalid or not a directory's.
   void SetName(uint64_t node_id, std::string_view name) {
     if (FindDirectory(node_id)) {

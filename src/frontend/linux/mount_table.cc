@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 
 #include "base/text_file.h"
 #include "frontend/callers/system_call.h"
+#include "frontend/linux/helper_calls.h"
 #include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
@@ -19,6 +21,8 @@ namespace {
 struct MountEntry {
   std::string parent_id;
   std::string device;
+  // The directory of the filesystem that is at `mount_point`.
+  std::string root;
   std::string mount_point;
   std::string type;
 };
@@ -33,12 +37,13 @@ MountTable ParseMountTable(const std::string& mount_info) {
   for (const absl::string_view line : absl::StrSplit(mount_info, '\n')) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
     const size_t type_index = std::ranges::find(fields, "-") - fields.begin() + 1;
-    if (std::string path; type_index > kMountPointIndex && type_index < fields.size() &&
-                          absl::CUnescape(fields[kMountPointIndex], &path)) {
-      table[fields[0]] = {.parent_id = fields[1],
-                          .device = fields[2],
-                          .mount_point = path,
-                          .type = fields[type_index]};
+    if (MountEntry entry; type_index > kMountPointIndex && type_index < fields.size() &&
+                          absl::CUnescape(fields[kMountPointIndex - 1], &entry.root) &&
+                          absl::CUnescape(fields[kMountPointIndex], &entry.mount_point)) {
+      entry.parent_id = fields[1];
+      entry.device = fields[2];
+      entry.type = fields[type_index];
+      table[fields[0]] = std::move(entry);
     }
   }
   return table;
@@ -57,7 +62,68 @@ Result<std::vector<ProcessDescriptor>> FindIoctlDescriptors(pid_t thread_id,
   return descriptor ? std::vector{*descriptor} : std::vector<ProcessDescriptor>();
 }
 
+// `process` is a directory in /proc.
+bool MayHaveRootOnDevice(const std::filesystem::path& process, const std::string& device) {
+  const dev_t root_device = ReadCachedDevice(process / "root");
+  return root_device == 0 || device == fmt::format("{}:{}", major(root_device), minor(root_device));
+}
+
+bool IsMountInTree(const std::filesystem::path& process, const MountTable& table,
+                   const MountEntry& mount, const std::string& device,
+                   const std::filesystem::path& tree) {
+  const std::filesystem::path mount_point = mount.mount_point;
+  const auto parent = table.find(mount.parent_id);
+  if (parent == table.end()) {
+    // After chroot(2), the path starts at an unknown directory.
+    return std::find(mount_point.begin(), mount_point.end(), tree.filename()) !=
+               mount_point.end() &&
+           MayHaveRootOnDevice(process, device);
+  }
+  const std::filesystem::path path =
+      parent->second.root / mount_point.lexically_relative(parent->second.mount_point);
+  return parent->second.device == device &&
+         std::mismatch(tree.begin(), tree.end(), path.begin(), path.end()).first == tree.end();
+}
+
 }  // namespace
+
+std::vector<std::filesystem::path> ListMountViews() {
+  std::vector<std::filesystem::path> processes;
+  std::set<std::array<std::filesystem::path, 2>> views;
+  for (const pid_t process_id : ListProcesses()) {
+    const std::filesystem::path process = fmt::format("/proc/{}", process_id);
+    // Reading these links takes the permission to trace the process, but its mountinfo does not.
+    std::error_code error;
+    const std::array view = {std::filesystem::read_symlink(process / "ns/mnt", error),
+                             std::filesystem::read_symlink(process / "root", error)};
+    if (view.front().empty() || error || views.insert(view).second) {
+      processes.push_back(process);
+    }
+  }
+  return processes;
+}
+
+Status CheckNoMountInTree(pid_t thread_id, const std::string& device,
+                          const std::filesystem::path& tree) {
+  // The thread may have a mount namespace of its own.
+  std::vector<std::filesystem::path> processes = ListMountViews();
+  processes.insert(processes.begin(), fmt::format("/proc/{}", thread_id));
+  for (const std::filesystem::path& process : processes) {
+    const Result<std::string> text = ReadTextFile(process / "mountinfo");
+    const bool is_caller = &process == &processes.front();
+    if (is_caller && !text) {
+      return MakeError(EPERM, "cannot read the mounts of thread {}", thread_id);
+    }
+    const MountTable table = ParseMountTable(text.value_or(""));
+    for (const auto& [id, mount] : table) {
+      if (IsMountInTree(process, table, mount, device, tree)) {
+        return MakeError(EBUSY, "{:?} is a mount point{}", mount.mount_point,
+                         is_caller ? "" : " of process " + process.filename().string());
+      }
+    }
+  }
+  return {};
+}
 
 std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info) {
   const MountTable table = ParseMountTable(mount_info);

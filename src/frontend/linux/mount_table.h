@@ -14,6 +14,14 @@ namespace diskbound {
 
 using MountNames = std::set<std::string, std::less<>>;
 
+// Returns the directory in /proc of one process for each mount namespace and root directory.
+std::vector<std::filesystem::path> ListMountViews();
+
+// Fails with EBUSY if `thread_id` or any process may have a mount point at or below `tree`, an
+// absolute path within the filesystem `device`. Blocks.
+Status CheckNoMountInTree(pid_t thread_id, const std::string& device,
+                          const std::filesystem::path& tree);
+
 // Returns the mount points in `mount_info`, the text of /proc/PID/mountinfo, that may lie inside a
 // Diskbound mount, without the path of that mount.
 std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info);

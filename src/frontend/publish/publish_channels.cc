@@ -7,6 +7,7 @@
 #include "base/publish_protocol.h"
 #include "base/text_file.h"
 #include "frontend/publish/publish_batch.h"
+#include "node/api/authority.h"
 
 namespace diskbound {
 namespace {
@@ -21,6 +22,16 @@ Result<uint64_t> ReadFileSizeLimit(pid_t thread_id) {
   }
   uint64_t limit = 0;
   return std::istringstream(text.substr(position + kLabel.size())) >> limit ? limit : UINT64_MAX;
+}
+
+// Converts the new owner of `file` from the ids of the caller's user namespace. Returns false if
+// that does not map them.
+bool MapOwnerToHost(const Authority& authority, NewFile& file) {
+  const auto map_id = [](const IdMap& map, std::optional<uint32_t>& id) {
+    return !id || (id = map.MapToHost(*id)).has_value();
+  };
+  return !file.attributes || (map_id(authority.uid_map, file.attributes->uid) &&
+                              map_id(authority.gid_map, file.attributes->gid));
 }
 
 }  // namespace
@@ -98,6 +109,8 @@ Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle, C
     const auto names = absl::StrSplit(files[index].path, '/');
     if (files[index].data.size() > size_limit) {
       codes[index] = EFBIG;
+    } else if (!MapOwnerToHost(*caller.authority, files[index])) {
+      codes[index] = EINVAL;
     } else if (std::none_of(names.begin(), names.end(), is_mount_name)) {
       indexes.push_back(index);
       allowed_files.push_back(std::move(files[index]));

@@ -80,16 +80,15 @@ bool IsAllowedByCapability(const Credentials& caller, const Permissions& inode, 
 
 // Returns the set-id bits of `inode` that a write, truncation or chown by `caller` may clear.
 uint32_t GetPrivilegeBits(const Credentials& caller, const Inode& inode) {
-  const bool keeps_set_group_id =
-      (inode.mode & (S_ISGID | S_IXGRP)) == S_ISGID &&
-      (IsRoot(caller) || FindGroupMembership(caller, inode.gid).value_or(true) ||
-       HasCapability(caller, CAP_FSETID, GetOwner(inode)));
+  const bool keeps_set_group_id = (inode.mode & (S_ISGID | S_IXGRP)) == S_ISGID &&
+                                  (FindGroupMembership(caller, inode.gid).value_or(true) ||
+                                   HasCapability(caller, CAP_FSETID, GetOwner(inode)));
   return inode.mode & (S_ISUID | (keeps_set_group_id ? 0 : S_ISGID));
 }
 
 // Clears the set-group-ID bit of `inode` unless `caller` may set it for the group of `owner`.
 void RestrictSetGroupId(const Credentials& caller, FileOwner owner, Inode& inode) {
-  if ((inode.mode & S_ISGID) != 0 && !IsRoot(caller) && !IsInGroup(caller, owner.gid) &&
+  if ((inode.mode & S_ISGID) != 0 && !IsInGroup(caller, owner.gid.value()) &&
       !HasCapability(caller, CAP_FSETID, owner)) {
     inode.mode &= ~S_ISGID;
   }
@@ -97,7 +96,6 @@ void RestrictSetGroupId(const Credentials& caller, FileOwner owner, Inode& inode
 
 Status ChangeOwner(const Credentials& caller, const AttributeChanges& changes, Inode& inode) {
   const bool is_allowed =
-      IsRoot(caller) ||
       (caller.uid == inode.uid && changes.uid.value_or(inode.uid) == inode.uid &&
        (changes.gid.value_or(inode.gid) == inode.gid || IsInGroup(caller, *changes.gid))) ||
       (!changes.uid && !changes.gid) || HasCapability(caller, CAP_CHOWN, GetOwner(inode));
@@ -105,7 +103,8 @@ Status ChangeOwner(const Credentials& caller, const AttributeChanges& changes, I
     return MakeError(EPERM);
   }
   // Linux treats clearing these bits as a chmod.
-  if (const uint32_t bits = S_ISDIR(inode.mode) ? 0 : GetPrivilegeBits(caller, inode); bits != 0) {
+  const bool keeps_bits = S_ISDIR(inode.mode) || !changes.may_be_chown;
+  if (const uint32_t bits = keeps_bits ? 0 : GetPrivilegeBits(caller, inode); bits != 0) {
     if (!IsOwnerOrCapable(caller, inode)) {
       return MakeError(EPERM);
     }
@@ -172,11 +171,20 @@ bool IsInGroup(const Credentials& caller, uint32_t gid) {
 }
 
 bool HasCapability(const Credentials& caller, int capability, std::optional<FileOwner> owner) {
-  return IsRoot(caller) || (caller.has_capability && caller.has_capability(capability, owner));
+  return caller.has_capability ? caller.has_capability(capability, owner) : caller.uid == 0;
+}
+
+bool IsAdministrator(const Credentials& caller) {
+  return caller.uid == 0 && HasCapability(caller, CAP_SYS_ADMIN);
 }
 
 bool IsOwnerOrCapable(const Credentials& caller, const Inode& inode) {
-  return caller.uid == inode.uid || HasCapability(caller, CAP_FOWNER, GetOwner(inode));
+  return caller.uid == inode.uid || HasCapability(caller, CAP_FOWNER, FileOwner{inode.uid});
+}
+
+bool IsAllowedByStickyBit(const Credentials& caller, const Inode& directory, const Inode& inode) {
+  return (directory.mode & S_ISVTX) == 0 || caller.uid == directory.uid ||
+         caller.uid == inode.uid || HasCapability(caller, CAP_FOWNER, GetOwner(inode));
 }
 
 uint32_t GetBitsClearedByWrite(const Credentials& caller, const Inode& inode) {
@@ -227,9 +235,7 @@ Status CheckRemoval(const Credentials& caller, const Inode& directory, const Ino
   RETURN_IF_ERROR(CheckPermission(caller, directory, W_OK | X_OK));
   RETURN_IF_ERROR(CheckNotProtected(directory));
   RETURN_IF_ERROR(CheckNotProtected(inode));
-  const bool is_allowed = (directory.mode & S_ISVTX) == 0 || caller.uid == directory.uid ||
-                          IsOwnerOrCapable(caller, inode);
-  return is_allowed ? Status() : MakeError(EPERM);
+  return IsAllowedByStickyBit(caller, directory, inode) ? Status() : MakeError(EPERM);
 }
 
 Status CheckLinkPermission(const Credentials& caller, const Inode& inode) {
@@ -291,8 +297,11 @@ Status ApplyChanges(const Credentials& caller, const AttributeChanges& changes,
   // The request of chown(-1, -1) has no field.
   const bool is_empty =
       !changes.mode && !changes.size && !changes.access_time && !changes.modification_time;
-  if (changes.uid || changes.gid || (is_empty && IsOwnerOrCapable(caller, inode))) {
+  if (changes.uid || changes.gid ||
+      (is_empty && changes.may_be_chown && IsOwnerOrCapable(caller, inode))) {
     RETURN_IF_ERROR(ChangeOwner(caller, changes, inode));
+  } else if (is_empty && !changes.may_be_chown && S_ISREG(inode.mode)) {
+    inode.mode &= ~GetBitsClearedByWrite(caller, inode);
   }
   if (changes.mode) {
     if (!IsOwnerOrCapable(caller, inode)) {

@@ -36,7 +36,11 @@ bool IsInGroup(const Credentials& caller, uint32_t gid);
 // Whether `caller` has `capability` over the files of `owner`, or without one over the host.
 bool HasCapability(const Credentials& caller, int capability,
                    std::optional<FileOwner> owner = std::nullopt);
+// Like quotactl(2) and FITRIM, the changes of projects and a trim need CAP_SYS_ADMIN.
+bool IsAdministrator(const Credentials& caller);
 bool IsOwnerOrCapable(const Credentials& caller, const Inode& inode);
+// The part of CheckRemoval that depends on the owners.
+bool IsAllowedByStickyBit(const Credentials& caller, const Inode& directory, const Inode& inode);
 
 // Returns the set-id bits of `inode` that a write or truncation by `caller` clears.
 uint32_t GetBitsClearedByWrite(const Credentials& caller, const Inode& inode);

@@ -33,7 +33,10 @@ project_protocol::SnapshotInfo MakeSnapshotInfo(const SnapshotEntry& entry) {
 }
 
 Status CheckProjectAdministrator(const Credentials& caller, std::string_view action) {
-  return IsRoot(caller) ? Status() : MakeError(EPERM, "only root may {}", action);
+  return IsAdministrator(caller)
+             ? Status()
+             : MakeError(EPERM, "only root may {}{}", action,
+                         caller.uid == 0 ? ", and it needs CAP_SYS_ADMIN on the host" : "");
 }
 
 Task<Status> EditProjectEntry(Node& node, Session& session, InodeId root,

@@ -20,7 +20,7 @@ std::optional<uint64_t> GetRequiredBlockCount(Node& node, Session& session,
   const Instant now = node.volume.GetRuntime().Now();
   const Allocator& allocator = session.GetAllocator();
   const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
-  if (IsRoot(caller) || reserve == 0 ||
+  if (caller.uid == 0 || reserve == 0 ||
       (now < node.ample_space_end && block_count < kAmpleBlockCount)) {
     return std::nullopt;
   }

@@ -516,7 +516,7 @@ class TreeRemover {
     CO_RETURN_IF_ERROR(co_await ChangeEntries(step, move));
     CountBranch("tree_removal.entry_kept");
     spdlog::warn("user {} cannot remove {:?} of a removed tree, so it is now {:?} in lost+found",
-                 step.inode.removal.uid, entry.entry.name, target.name);
+                 GetRemoverUid(step.inode.removal), entry.entry.name, target.name);
     co_return Status();
   }
 

@@ -8,7 +8,7 @@ namespace {
 
 Task<Result<trim_protocol::Step>> TrimGroups(Node& /*node*/, Session& session,
                                              const Credentials& caller, uint64_t first_group) {
-  if (!IsRoot(caller)) {
+  if (!IsAdministrator(caller)) {
     co_return MakeError(EPERM);
   }
   // Not the caller's context, whose cancellation would keep the blocks from being freed again.

@@ -1,14 +1,15 @@
 #include "node/removal/removal_policy.h"
 
 #include <dirent.h>
-#include <unistd.h>
 
 #include <deque>
 
 #include "base/concurrency.h"
+#include "format/attachments.h"
 #include "format/catalog_records.h"
 #include "node/inode/permissions.h"
 #include "node/removal/trie_scan.h"
+#include "node/volume/immutable_block.h"
 
 namespace diskbound {
 namespace {
@@ -19,11 +20,9 @@ constexpr size_t kPlanningConcurrency = 32;
 constexpr size_t kMaxPlannedEntryCount = 4096;
 constexpr size_t kMaxPlannedFileCount = 65536;
 
-uint64_t HashPermissions(const Inode& inode, uint64_t volume_key) {
-  Bytes bytes;
-  Encoder encoder(bytes);
-  encoder(inode.mode, inode.uid, inode.gid, inode.access_control_list.checksum);
-  return ComputeChecksum(bytes, volume_key);
+bool MayRemoveEntry(const RemovalRights& rights, const Inode& directory, const Inode& inode) {
+  return CheckNotProtected(inode) && !IsProjectRoot(inode) &&
+         IsAllowedByStickyBit(rights.GetCredentials(), directory, inode);
 }
 
 // Nodes may change the tree meanwhile, so it skips what it cannot read.
@@ -33,7 +32,12 @@ class RemovalPlanner {
       : runner_(runner),
         caller_(caller),
         deadline_(runner.GetRuntime().Now() + kMaxPlanningTime),
-        removal_{.uid = caller.uid} {}
+        rights_(caller, runner.GetSuperblock().volume_key) {
+    caller_.find_acl = [this, &caller](const Attachment& attachment) {
+      const auto found = acls_.find(attachment.checksum);
+      return found != acls_.end() ? found->second : FindAcl(caller, attachment);
+    };
+  }
 
   Task<Result<TreeRemoval>> Run(InodeId id) {
     directories_.push_back({id, nullptr});
@@ -46,7 +50,7 @@ class RemovalPlanner {
       CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
           batch, batch.size(), [this](const PlannedEntry& entry) { return CheckEntry(entry); }));
     } while ((!directories_.empty() || !files_.empty()) && runner_.GetRuntime().Now() < deadline_);
-    co_return removal_;
+    co_return rights_.Encode();
   }
 
  private:
@@ -56,19 +60,21 @@ class RemovalPlanner {
     std::shared_ptr<const Inode> parent;
   };
 
-  Status ApproveDirectory(const Inode& inode) {
-    const uint64_t volume_key = runner_.GetSuperblock().volume_key;
-    if (MayEmptyDirectory(removal_, inode, volume_key)) {
-      return {};
+  // Otherwise RunCall would load each ACL, and start the planning again.
+  Task<> LoadAcl(Attachment attachment) {
+    if (IsRoot(caller_) || FindAcl(caller_, attachment)) {
+      co_return;
     }
-    RETURN_IF_ERROR(CheckNotProtected(inode));
-    RETURN_IF_ERROR(CheckPermission(caller_, inode, R_OK | W_OK | X_OK));
-    if (removal_.approved_hashes.size() == TreeRemoval::kMaxHashCount) {
-      return MakeError(E2BIG, "other users' directories in it have over {} different permissions",
-                       TreeRemoval::kMaxHashCount);
+    if (auto contents = co_await ReadImmutableBlock<AttachmentContents<AclEntry>>(
+            runner_.GetVolume(), attachment.block, attachment.checksum)) {
+      acls_[attachment.checksum] = std::make_shared<const AclEntries>(std::move(contents->entries));
     }
-    removal_.approved_hashes.push_back(HashPermissions(inode, volume_key));
-    return {};
+  }
+
+  Task<Status> ApproveDirectory(const Inode& inode) {
+    CO_RETURN_IF_ERROR(CheckNotProtected(inode));
+    co_await LoadAcl(inode.access_control_list);
+    co_return rights_.Approve(caller_, inode);
   }
 
   Task<Status> CheckEntry(PlannedEntry planned) {
@@ -76,7 +82,10 @@ class RemovalPlanner {
     if (!inode || inode->link_count == 0) {
       co_return Status();
     }
-    if (planned.parent && !MayRemoveInode(removal_, *planned.parent, *inode)) {
+    if (planned.parent && !MayRemoveEntry(rights_, *planned.parent, *inode)) {
+      rights_.AddIdRanges(caller_, *inode);
+    }
+    if (planned.parent && !MayRemoveEntry(rights_, *planned.parent, *inode)) {
       co_return IsProjectRoot(*inode)
           ? MakeError(EBUSY, "it contains the root of a project")
           : MakeError(EPERM, "inode {} in it is protected by a flag or a sticky directory",
@@ -97,7 +106,7 @@ class RemovalPlanner {
       for (const DirectoryEntry& entry : bucket.entries) {
         // Like rmdir, the removal of an empty directory needs no permission on it.
         if (count++ == 0) {
-          CO_RETURN_IF_ERROR(ApproveDirectory(*directory));
+          CO_RETURN_IF_ERROR(co_await ApproveDirectory(*directory));
         }
         if (entry.type == DT_DIR || files_.size() < kMaxPlannedFileCount) {
           (entry.type == DT_DIR ? directories_ : files_).push_back({entry.inode, directory});
@@ -111,9 +120,11 @@ class RemovalPlanner {
   }
 
   TransactionRunner& runner_;
-  const Credentials& caller_;
+  Credentials caller_;
   const Instant deadline_;
-  TreeRemoval removal_;
+  RemovalRights rights_;
+  // By checksum.
+  std::map<uint64_t, AclPointer> acls_;
   std::deque<PlannedEntry> directories_;
   std::deque<PlannedEntry> files_;
 };
@@ -121,16 +132,12 @@ class RemovalPlanner {
 }  // namespace
 
 bool MayEmptyDirectory(const TreeRemoval& removal, const Inode& directory, uint64_t volume_key) {
-  return CheckNotProtected(directory) &&
-         (removal.uid == 0 ||
-          (directory.uid == removal.uid && (directory.mode & S_IRWXU) == S_IRWXU) ||
-          std::ranges::count(removal.approved_hashes, HashPermissions(directory, volume_key)) > 0);
+  return CheckNotProtected(directory) && RemovalRights(removal, volume_key).MayEmpty(directory);
 }
 
 bool MayRemoveInode(const TreeRemoval& removal, const Inode& directory, const Inode& inode) {
-  return CheckNotProtected(inode) && !IsProjectRoot(inode) &&
-         ((directory.mode & S_ISVTX) == 0 || removal.uid == 0 || removal.uid == directory.uid ||
-          removal.uid == inode.uid);
+  // The volume's key matters only to approvals.
+  return MayRemoveEntry(RemovalRights(removal, /*volume_key=*/0), directory, inode);
 }
 
 Task<Result<TreeRemoval>> PlanTreeRemoval(TransactionRunner& runner, const Credentials& caller,

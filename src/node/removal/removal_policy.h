@@ -1,7 +1,7 @@
 // What the caller of a tree's removal may remove, in a form that any node can evaluate later.
 #pragma once
 
-#include "node/api/types.h"
+#include "node/removal/removal_rights.h"
 #include "node/transaction/transaction_runner.h"
 
 namespace diskbound {

@@ -29,6 +29,10 @@ FAULT_NAMES = "cut,cut,kill,stop,pause,evict,stall,hold,drop,server"
 LEASE_SECONDS = 4
 
 
+def get_node_names(variable):
+    return os.environ.get(variable, " ".join(NODE_NAMES)).split()
+
+
 class FaultyCluster:
     def __init__(self, cluster):
         self.cluster = cluster
@@ -84,7 +88,7 @@ def inject_faults(faulty_cluster, clients):
         time.sleep(random.uniform(0.3, 1.5))
         if not cluster.is_control:
             fault = random.choice(os.environ.get("LOAD_FAULTS", FAULT_NAMES).split(","))
-            faulty_cluster.inject_fault(fault, random.choice(NODE_NAMES))
+            faulty_cluster.inject_fault(fault, random.choice(get_node_names("LOAD_FAULTY_NODES")))
             fault_counts[fault] += 1
     # Calls of the workers that follow a late command can reveal its effect.
     time.sleep(2 * LEASE_SECONDS)

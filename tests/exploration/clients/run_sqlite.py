@@ -9,7 +9,7 @@ import random
 import sqlite3
 import time
 
-from run_load import NODE_NAMES, FaultyCluster, inject_faults, run_case
+from run_load import NODE_NAMES, FaultyCluster, get_node_names, inject_faults, run_case
 
 # isort: split
 from harness import expect_equal
@@ -59,13 +59,13 @@ def run_worker(directory, node_name, journal_mode, is_writer):
                 try:
                     run_connection(f"{directory}/{node_name}/db", journal_mode, is_writer, log)
                 except sqlite3.Error as error:
-                    print(error.sqlite_errorname, file=log)
+                    print(f"{error.sqlite_errorname}.{node_name}", file=log)
                 except ValueError as error:
                     print("INCONSISTENT", error, file=log)
                 finally:
                     os._exit(0)
             if exit_code := os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]):
-                print(f"signal{-exit_code}", file=log)
+                print(f"{node_name}.signal{-exit_code}", file=log)
             time.sleep(random.uniform(0, 0.3))
 
 
@@ -91,7 +91,7 @@ def run_sqlite(cluster):
         database.commit()
     clients = []
     for name in NODE_NAMES:
-        for is_writer in (True, False):
+        for is_writer in (name in get_node_names("LOAD_WRITING_NODES"), False):
             clients.append(cluster.start_client())
             clients[-1].start_call(run_worker, cluster.directory, name, journal_mode, is_writer)
     inject_faults(faulty_cluster, clients)

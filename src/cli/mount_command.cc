@@ -110,7 +110,7 @@ void DefineMount(CLI::App& application) {
       .add_option(
           "-o,--options", arguments->option_lists,
           "Comma-separated: ro, noexec, nosymfollow, sync, suid or allow_suid, dev or allow_dev, "
-          "allow_other, no_default_permissions (faster, but skips some mode checks), "
+          "allow_other, "
           "node_name=NAME, io_timeout=DURATION (how long a call waits for a LUN that does "
           "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
           "lets the node answer from memory; default: off), "

@@ -100,16 +100,7 @@ TEST_F(WorkingDirectoryTest, ParentOfAnOpenDirectoryFollowsRenames) {
   EXPECT_EQ(ReadFile(state_path), "done");
 }
 
-class NodePermissionsWorkingDirectoryTest : public WorkingDirectoryTest {
- protected:
-  [[nodiscard]] ClusterOptions GetClusterOptions() const override {
-    ClusterOptions options = WorkingDirectoryTest::GetClusterOptions();
-    options.mount_arguments = {"-o", "no_default_permissions"};
-    return options;
-  }
-};
-
-TEST_F(NodePermissionsWorkingDirectoryTest, PathFollowsRenames) {
+TEST_F(WorkingDirectoryTest, PathAndParentFollowTwoRenames) {
   RunInDirectory(GetPath(0, "queued/job"), [&] {
     RenameOnNode(1, "queued/job", "running/job");
     EXPECT_EQ(GetWorkingDirectory(), GetPath(0, "running/job"));

@@ -25,8 +25,10 @@ def cycle_link(directory):
 
 @register_case()
 def check_link_finds_file(cluster):
-    [node] = cluster.start_nodes("node", lease_seconds=20, mount_options="no_default_permissions")
+    [node] = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", b"data")
+    # For any other file, the check of fs.protected_hardlinks would update the kernel's link count.
+    os.chmod(f"{node}/file", 0o4644)
     clients = [cluster.start_client() for _ in range(4)]
     for index, client in enumerate(clients):
         client.start_call(cycle_link, f"{node}/{index}")

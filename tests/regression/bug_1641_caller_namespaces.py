@@ -11,7 +11,7 @@ from system_calls import libc, raise_on_failure
 SYS_PIDFD_GETFD = 438
 
 
-def start_node_in_container(cluster, mount_options=""):
+def start_node_in_container(cluster):
     """Returns the mount points of "node", which has a PID namespace of its own, and of "peer"."""
     [peer] = cluster.start_nodes("peer", lease_seconds=20)
     write_file(f"{peer}/file", b"data")
@@ -20,7 +20,7 @@ def start_node_in_container(cluster, mount_options=""):
     result = cluster.run_command("mount", "--mkdir", "--make-shared", "-t", "tmpfs", "none", path)
     assert result.returncode == 0, result.stderr
     prefix = ("unshare", "--pid", "--fork", "--mount-proc", "--propagation", "unchanged")
-    return cluster.mount_node("node", mount_options, prefix), peer
+    return cluster.mount_node("node", prefix=prefix), peer
 
 
 def make_container_prefix(cluster):
@@ -28,15 +28,12 @@ def make_container_prefix(cluster):
     return "nsenter", f"--pid=/proc/{cluster.node_process_ids['node']}/ns/pid_for_children"
 
 
-@register_case("default_permissions", "no_default_permissions")
-def check_hidden_caller_is_refused(cluster, variant):
-    is_default = variant == "default_permissions"
-    node, peer = start_node_in_container(cluster, "" if is_default else variant)
-    # Without a permission check, the first request is a LOOKUP, which must not detach mounts.
-    expected = "EACCES" if is_default else "ENOMEM"
-    expect_equal(get_outcome(read_file, f"{node}/file"), expected, "the read")
-    expect_equal(get_outcome(write_file, f"{node}/new", b"data"), expected, "the creation")
-    expect_equal(get_outcome(os.unlink, f"{node}/file"), expected, "the unlink")
+@register_case()
+def check_hidden_caller_is_refused(cluster):
+    node, peer = start_node_in_container(cluster)
+    expect_equal(get_outcome(read_file, f"{node}/file"), "EACCES", "the read")
+    expect_equal(get_outcome(write_file, f"{node}/new", b"data"), "EACCES", "the creation")
+    expect_equal(get_outcome(os.unlink, f"{node}/file"), "EACCES", "the unlink")
     expect_equal(get_outcome(os.listdir, node), "EACCES", "the listing")
     expect_equal(os.statvfs(node).f_blocks, os.statvfs(peer).f_blocks, "f_blocks")
     expect_equal(cluster.read_log("node").count("--pid=host"), 1, "the number of warnings")

@@ -77,9 +77,7 @@ def check_copy_keeps_acls(cluster, variant):
         expect_equal(outcome, expected, f"the read by {user_id}")
 
 
-@register_case(
-    "read_leases=off", "read_leases=on", "call_counters=off", "no_default_permissions"
-)
+@register_case("read_leases=off", "read_leases=on", "call_counters=off")
 def check_change_is_visible_on_peer(cluster, variant):
     node, peer = cluster.start_nodes(
         "node", "peer", mount_options=variant, lease_seconds=20

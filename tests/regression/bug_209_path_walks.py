@@ -230,7 +230,7 @@ def check_walk_with_suppressed_counter(cluster, variant):
     expect_equal(os.fstat(descriptor).st_mode & 0o777, 0o400, "the mode")
 
 
-@register_case("call_counters=off", "no_default_permissions")
+@register_case("call_counters=off")
 def check_status_names_reason_for_missing_counters(cluster, variant):
     cluster.require_call_counters()
     cluster.start_nodes("peer", lease_seconds=20)

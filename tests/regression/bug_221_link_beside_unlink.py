@@ -11,6 +11,9 @@ from transfer_calls import NO_PTRACE_PREFIX
 
 FILE_COUNT = 1000
 
+# The check of fs.protected_hardlinks queries the attributes of any file without the set-user-ID bit.
+UNQUERIED_MODE = 0o4600
+
 
 def link_published_files(directory, consumer_index):
     os.chdir(directory)
@@ -100,16 +103,14 @@ def check_link_added_by_peer_during_unlink(cluster, variant):
 
 @register_case("unlink", "rename")
 def check_link_without_query_after_link_by_peer(cluster, variant):
-    # With fs.protected_hardlinks, a permission check would query the file.
-    options = "no_default_permissions"
-    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     for name in ("first", "second", "third"):
         os.mkdir(f"{peer}/{name}")
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
     race_count = 0
     for index in range(3):
         path = f"{node}/first/{index}"
-        os.mknod(f"{peer}/first/{index}")
+        os.mknod(f"{peer}/first/{index}", UNQUERIED_MODE)
         os.mknod(f"{peer}/first/new_{index}")
         descriptor = os.open(path, os.O_PATH)
         if variant == "unlink":
@@ -131,8 +132,7 @@ def check_link_without_query_after_link_by_peer(cluster, variant):
 @register_case("unlink", "rename", "rename_to_free_name", "rename_to_same_file")
 def check_link_after_move_by_peer_during_removal(cluster, variant):
     """Bug 1903: the kernel decrements the count of the file that it has looked up."""
-    options = "no_default_permissions"
-    node, peer = cluster.start_nodes("node", "peer", mount_options=options, lease_seconds=20)
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     for name in ("first", "second", "third"):
         os.mkdir(f"{peer}/{name}")
     cluster.inject_fault("--initiator", "node", "--kind", "caw", "--latency", "200ms")
@@ -140,7 +140,7 @@ def check_link_after_move_by_peer_during_removal(cluster, variant):
     for index in range(3):
         name, moved_name, source_name = f"first/{index}", f"second/{index}", f"first/new_{index}"
         for new_name in (name, moved_name, source_name):
-            os.mknod(f"{peer}/{new_name}")
+            os.mknod(f"{peer}/{new_name}", UNQUERIED_MODE)
         if variant == "rename_to_same_file":
             os.unlink(f"{peer}/{moved_name}")
             os.link(f"{peer}/{source_name}", f"{peer}/{moved_name}")

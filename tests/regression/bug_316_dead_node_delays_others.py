@@ -30,11 +30,9 @@ def check_rename_with_two_recalls(cluster):
     expect_create_before_takeover(cluster, f"{node}/running")
 
 
-def open_file_of_dead_writer(cluster, mount_options="", prefix=()):
+def open_file_of_dead_writer(cluster, prefix=()):
     """Returns a directory, and a descriptor of its entry "source"."""
-    node, peer = cluster.start_nodes(
-        "node", "peer", mount_options=mount_options, prefix=prefix, lease_seconds=20
-    )
+    node, peer = cluster.start_nodes("node", "peer", prefix=prefix, lease_seconds=20)
     os.mkdir(f"{peer}/directory")
     write_file(f"{peer}/directory/source", b"old")
     descriptor = os.open(f"{node}/directory/source", os.O_WRONLY)
@@ -52,8 +50,8 @@ def check_rename_with_bare_names(cluster):
     expect_create_before_takeover(cluster, ".")
 
 
-def expect_create_beside_blocked_rename(cluster, delay_seconds=1, mount_options=""):
-    directory, descriptor = open_file_of_dead_writer(cluster, mount_options)
+def expect_create_beside_blocked_rename(cluster, delay_seconds=1):
+    directory, descriptor = open_file_of_dead_writer(cluster)
     BackgroundCall(os.write, descriptor, b"x")
     time.sleep(delay_seconds)
     BackgroundCall(os.rename, f"{directory}/source", f"{directory}/target")
@@ -69,11 +67,6 @@ def check_rename_behind_write(cluster):
 @register_case(wrong_result="the create waited for the takeover", is_intermittent=True)
 def check_rename_directly_behind_write(cluster):
     expect_create_beside_blocked_rename(cluster, delay_seconds=0.02)
-
-
-@register_case(wrong_result="the create waited for the takeover")
-def check_rename_without_default_permissions(cluster):
-    expect_create_beside_blocked_rename(cluster, mount_options="no_default_permissions")
 
 
 @register_case()

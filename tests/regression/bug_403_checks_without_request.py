@@ -26,18 +26,33 @@ def reopen_fifo(node):
     os.open(f"/proc/self/fd/{os.open(f'{node}/fifo', os.O_PATH)}", os.O_RDWR)
 
 
+def open_fifo(node):
+    os.open(f"{node}/fifo", os.O_RDWR)
+
+
 def leave_directory(_node):
     read_file("../file")
 
 
 CALLS = {
-    call.__name__: call for call in (watch_directory, inspect_program, reopen_fifo, leave_directory)
+    call.__name__: call
+    for call in (watch_directory, inspect_program, open_fifo, reopen_fifo, leave_directory)
 }
 
 
 @register_case(*CALLS)
 def check_access_is_denied(cluster, variant):
-    [node] = cluster.start_nodes("node", lease_seconds=20)
+    expect_denied_access(cluster, variant)
+
+
+@register_case(*CALLS)
+def check_deleted_option_skips_no_check(cluster, variant):
+    """Bug 2413."""
+    expect_denied_access(cluster, variant, "no_default_permissions")
+
+
+def expect_denied_access(cluster, variant, mount_options=""):
+    [node] = cluster.start_nodes("node", mount_options=mount_options, lease_seconds=20)
     os.mkdir(f"{node}/private", 0o700)
     write_file(f"{node}/file", b"")
     os.mkfifo(f"{node}/fifo", 0o600)
@@ -51,14 +66,3 @@ def check_access_is_denied(cluster, variant):
 def call_as_user(variant, node):
     set_user(1000)
     CALLS[variant](node)
-
-
-@register_case()
-def check_node_denies_fifo_without_kernel_checks(cluster):
-    [node] = cluster.start_nodes("node", mount_options="no_default_permissions", lease_seconds=20)
-    options = cluster.run_command("findmnt", "--output", "FS-OPTIONS", node).stdout
-    assert "default_permissions" not in options
-    os.mkfifo(f"{node}/fifo", 0o600)
-    client = cluster.start_client()
-    client.run_call(set_user, 1000)
-    expect_equal(client.get_outcome(os.open, f"{node}/fifo", os.O_RDWR), "EACCES", "the open")

@@ -17,8 +17,11 @@ def check_mount_helper_allows_suid_and_dev(cluster):
         ("defaults", {"nosuid", "nodev"}),
         ("allow_suid", {"nodev"}),
         ("allow_dev", {"nosuid"}),
+        # Bug 3080.
+        ("allow_suid,nosuid", {"nosuid", "nodev"}),
+        ("allow_dev,nodev", {"nosuid", "nodev"}),
     ]:
-        result = run_with_mount_helpers(cluster, SCRIPT, f"{option},node_name={option}")
+        result = run_with_mount_helpers(cluster, SCRIPT, f"{option},node_name={option.replace(',', '.')}")
         expect_equal(result.returncode, 0, f"the exit code after {result.stderr!r}")
         flags = set(result.stdout.strip().split(",")) & {"nosuid", "nodev"}
         expect_equal(flags, expected_flags, f"the flags with {option}")

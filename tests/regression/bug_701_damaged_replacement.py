@@ -7,11 +7,10 @@ from harness import expect_equal, get_outcome, read_file, register_case, write_f
 from lun_file import SECTORS_PER_BLOCK, LunFile
 
 
-@register_case("default_permissions", "no_default_permissions")
-def check_damaged_file_replaces_no_other(cluster, variant):
+@register_case()
+def check_damaged_file_replaces_no_other(cluster):
     lun = LunFile(cluster)
-    # Without the kernel's checks, no request for the attributes reads the inode.
-    writer = cluster.mount_node("writer", variant)
+    writer = cluster.mount_node("writer")
     peer = cluster.mount_node("peer")
     write_file(f"{writer}/t.png", b"old")
     descriptor = os.open(f"{writer}/t.png.tmp", os.O_WRONLY | os.O_CREAT, 0o644)

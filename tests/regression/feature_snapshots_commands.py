@@ -78,9 +78,9 @@ def check_snapshot_reverses_removal(cluster):
     expect_clean_volume(cluster)
 
 
-@register_case("default_permissions", "no_default_permissions")
-def check_snapshot_refuses_changes_and_other_users(cluster, variant):
-    (root,) = cluster.start_nodes("node", lease_seconds=20, mount_options=variant)
+@register_case()
+def check_snapshot_refuses_changes_and_other_users(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.chmod(cluster.directory, 0o755)
     os.makedirs(f"{root}/private", mode=0o700)
     for path in ("file", "secret", "acl", "private/file"):

@@ -75,14 +75,6 @@ std::optional<ThreadAuthority> ReadThreadAuthority(pid_t thread_id) {
   return thread;
 }
 
-bool IsThreadInOverlay(pid_t thread_id) {
-  // Until the thread sleeps, the saved stack is that of its previous sleep.
-  const SystemCall::State state = InspectThread(thread_id).state;
-  return (state == SystemCall::State::kSleeping || state == SystemCall::State::kUringWorker) &&
-         ReadTextFile(fmt::format("/proc/{}/stack", thread_id)).value_or("").find("] ovl_") !=
-             std::string::npos;
-}
-
 }  // namespace
 
 Authority ReadAuthority(pid_t thread_id, uint32_t uid) {
@@ -109,8 +101,8 @@ bool HasThreadCapability(pid_t thread_id, uint32_t uid, int capability,
 }
 
 Task<bool> IsOverlayRequest(WorkerPool& workers, pid_t thread_id) {
-  const auto inspect = std::bind_front(IsThreadInOverlay, thread_id);
-  co_return (co_await workers.RunFunction(inspect)).value_or(false);
+  const auto stack = co_await workers.RunFunction(std::bind_front(ReadKernelStack, thread_id));
+  co_return stack && stack->find("] ovl_") != std::string::npos;
 }
 
 }  // namespace diskbound

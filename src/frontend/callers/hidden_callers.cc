@@ -56,8 +56,8 @@ bool RefuseIfCallerIsHidden(int fuse_descriptor, const void* request) {
         "refusing callers outside the node's PID namespace; to serve them, run the node in the "
         "host's PID namespace, for example with --pid=host");
   });
-  // With default_permissions, a path walk fails at its first GETATTR. A LOOKUP gets ENOMEM, because
-  // the kernel would detach the mounts below its name after EACCES.
+  // A path walk fails at its first GETATTR, unless the kernel has cached that. A LOOKUP gets
+  // ENOMEM, because the kernel would detach the mounts below its name after EACCES.
   const fuse_out_header reply = {.len = sizeof(reply),
                                  .error = header.opcode == FUSE_LOOKUP ? -ENOMEM : -EACCES,
                                  .unique = header.unique};

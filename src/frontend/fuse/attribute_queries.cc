@@ -1,5 +1,4 @@
-// GETATTR. With the option "default_permissions", the kernel also sends it before each permission
-// check, so for every directory of a path.
+// GETATTR. The kernel also sends it before each permission check, so for every directory of a path.
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -66,7 +65,7 @@ Task<TrackedCallPointer> IdentifyCall(Request& request, fuse_ino_t node_id, bool
     co_return tracked;
   }
   SystemCall call;
-  if (mount.has_default_permissions && !is_seek) {
+  if (!is_seek) {
     // Every path walk starts with the GETATTR of a directory.
     if (IsDirectoryNodeId(mount, node_id)) {
       co_return co_await mount.calls.BeginCall(request.GetCaller(), thread_id, node_id);

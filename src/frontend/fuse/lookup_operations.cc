@@ -1,7 +1,6 @@
 // FUSE operations of a path walk, and FORGET.
 #include "format/snapshot_ids.h"
 #include "frontend/callers/system_call.h"
-#include "frontend/dentries/fifo_permission.h"
 #include "frontend/dentries/nested_mounts.h"
 #include "frontend/dentries/rename_lookups.h"
 #include "frontend/fuse/dispatch.h"
@@ -69,7 +68,6 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
     found.error().message = fmt::format("entry {:?}: {}", entry.name, found.error().ToString());
   }
   CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
-  CO_RETURN_IF_ERROR(co_await CheckFifoPermission(request, attributes));
   co_await mount.link_counts.WaitForDecrement(attributes.id);
   CO_ASSIGN_OR_RETURN(const uint64_t excluded_node_id,
                       co_await CheckRenameLookup(request, previous, parent, attributes));

@@ -81,10 +81,6 @@ bool IsIgnoredOption(const std::string& item) {
 Status ApplyGenericOption(const std::string& item, MountOptions& options) {
   if (std::ranges::count(kKernelOptions, item) > 0) {
     options.kernel_options.push_back(item);
-    // The daemon is not asked when a device is opened, so the kernel must check its mode bits.
-    if (item == "dev") {
-      options.kernel_options.emplace_back("default_permissions");
-    }
   } else if (item == "relatime") {
     // It is Linux's default, so it is often copied from a mount table.
     spdlog::warn("mounting with noatime instead of relatime: reads never update access times");
@@ -97,7 +93,7 @@ Status ApplyGenericOption(const std::string& item, MountOptions& options) {
     return MakeError(
         EINVAL,
         "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}on|off, {}SIZE "
-        "or one of: {}, no_default_permissions, allow_unsupported_host",
+        "or one of: {}, allow_unsupported_host",
         item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kCallCountersPrefix,
         kDataCachePrefix, fmt::join(kKernelOptions, ", "));
   }
@@ -105,14 +101,13 @@ Status ApplyGenericOption(const std::string& item, MountOptions& options) {
 }
 
 Status ApplyMountOption(const std::string& item, MountOptions& options) {
-  // mount(8) does not pass on suid and dev, which are its own defaults.
   if (item == "allow_suid" || item == "allow_dev") {
-    return ApplyGenericOption(item.substr(item.find('_') + 1), options);
-  }
-  if (item == "no_default_permissions") {
-    if (std::ranges::count(options.kernel_options, "dev") == 0) {
-      std::erase(options.kernel_options, "default_permissions");
-    }
+    // mount(8) does not pass on suid and dev, which are its own defaults. It passes nosuid and
+    // nodev before these, whatever the user's order, so they must prevail in any position.
+    options.kernel_options.insert(options.kernel_options.begin(), item.substr(item.find('_') + 1));
+  } else if (item == "no_default_permissions") {
+    // An error would leave a host without its mount after an upgrade from release 0.4.0.
+    spdlog::warn("ignoring no_default_permissions: the kernel always checks permissions");
   } else if (item == "allow_unsupported_host") {
     options.allows_unsupported_host = true;
   } else if (item.starts_with(kNodeNamePrefix)) {
@@ -170,9 +165,6 @@ std::string FormatMountOptions(const MountOptions& options) {
                        [&](const std::string& item) {
                          return std::ranges::count(defaults.kernel_options, item) == 0;
                        });
-  if (std::ranges::count(options.kernel_options, "default_permissions") == 0) {
-    items.emplace_back("no_default_permissions");
-  }
   if (options.io_timeout) {
     items.push_back(fmt::format("{}{}s", kIoTimeoutPrefix, options.io_timeout->count() / 1e9));
   }

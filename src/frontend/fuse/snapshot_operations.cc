@@ -6,27 +6,26 @@
 
 #include "base/repair_protocol.h"
 #include "format/snapshot_ids.h"
-#include "frontend/dentries/fifo_permission.h"
+#include "frontend/callers/capabilities.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
 #include "frontend/kernel/inode_pruning.h"
+#include "frontend/linux/mount_table.h"
 
 namespace diskbound {
 namespace {
 
 // How long the kernel may use a reply about `id` or its entries. An absolute path always meets the
 // uncached entries of `.snapshots`, so only a descriptor outlives a deletion, by this long.
-double GetCacheSeconds(const MountState& mount, InodeId id) {
+double GetCacheSeconds(InodeId id) {
   const bool is_constant = IsSnapshotInode(id) && GetSnapshotIndex(id) != kSnapshotDirectoryIndex;
-  // Otherwise only the lookups check the permission to search.
-  return is_constant && mount.has_default_permissions ? 1.0 : 0.0;
+  return is_constant ? 1.0 : 0.0;
 }
 
 Task<Status> LookUpInSnapshot(Request& request, fuse_ino_t parent, std::string name) {
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.GetFilesystem().Lookup(request.GetCaller(), entry));
-  CO_RETURN_IF_ERROR(co_await CheckFifoPermission(request, attributes));
   ReplyWithSnapshotEntry(request, parent, entry.name, attributes);
   co_return Status();
 }
@@ -36,7 +35,7 @@ Task<Status> GetSnapshotAttributes(Request& request, fuse_ino_t node_id, fuse_fi
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.GetFilesystem().GetAttributes(id));
   const struct stat status = ConvertToStat(attributes);
-  request.Reply(fuse_reply_attr, &status, GetCacheSeconds(request.GetMount(), id));
+  request.Reply(fuse_reply_attr, &status, GetCacheSeconds(id));
   co_return Status();
 }
 
@@ -48,11 +47,31 @@ Task<Status> CheckSnapshotAccess(Request& request, fuse_ino_t node_id, int mask)
                                                          request.GetInode(node_id), mask);
 }
 
+// Otherwise neither a chmod nor a removal would take a program's privileges from its users. A reply
+// cannot hide the bits instead, because a copy must keep them.
+Task<Status> CheckGrantsNoPrivilege(Request& request, fuse_ino_t node_id) {
+  MountState& mount = request.GetMount();
+  CO_ASSIGN_OR_RETURN(const Attributes attributes,
+                      co_await mount.filesystem.GetAttributes(request.GetInode(node_id)));
+  if ((attributes.mode & S_ISUID) == 0 && (~attributes.mode & (S_ISGID | S_IXGRP)) != 0) {
+    co_return Status();
+  }
+  const auto has_nosuid = std::bind_front(HasOnlyNosuidMounts, request.GetThreadId(),
+                                          mount.holders.GetDevice().value_or(""));
+  // The mounter of an overlay has chosen that snapshot.
+  const bool is_allowed = (co_await mount.workers.RunFunction(has_nosuid)).value_or(false) ||
+                          co_await IsOverlayRequest(mount.workers, request.GetThreadId());
+  co_return is_allowed ? Status() : MakeError(EACCES);
+}
+
 Task<Status> OpenSnapshotFile(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   const int mask = (file.flags & O_ACCMODE) != O_RDONLY || (file.flags & O_TRUNC) != 0 ? W_OK
                    : (file.flags & kExecutionOpenFlag) != 0                            ? X_OK
                                                                                        : R_OK;
   CO_RETURN_IF_ERROR(co_await CheckSnapshotAccess(request, node_id, mask));
+  if (mask == X_OK) {
+    CO_RETURN_IF_ERROR(co_await CheckGrantsNoPrivilege(request, node_id));
+  }
   // Handle 0 needs no release.
   const fuse_file_info opened = {.keep_cache = 1, .noflush = 1};
   request.Reply(fuse_reply_open, &opened);
@@ -188,8 +207,8 @@ void ReplyWithSnapshotEntry(Request& request, fuse_ino_t parent, std::string_vie
   mount.calls.EndCall(request.GetThreadId());
   fuse_entry_param entry =
       MakeEntry(mount.node_ids.AddLookup(NodeIdTable::MakeKey(attributes, parent)), attributes);
-  entry.attr_timeout = GetCacheSeconds(mount, attributes.id);
-  entry.entry_timeout = GetCacheSeconds(mount, request.GetInode(parent));
+  entry.attr_timeout = GetCacheSeconds(attributes.id);
+  entry.entry_timeout = GetCacheSeconds(request.GetInode(parent));
   StartInodePruningIfDue(mount);
   if (request.Reply(fuse_reply_entry, &entry)) {
     mount.node_ids.SetName(entry.ino, name);
@@ -203,7 +222,6 @@ void AddSnapshotOperations(fuse_lowlevel_ops& operations) {
   live_operations = operations;
   AddRoute<&Operations::lookup>(operations, Dispatch<LookUpInSnapshot>);
   AddRoute<&Operations::getattr>(operations, Dispatch<GetSnapshotAttributes>);
-  AddRoute<&Operations::access>(operations, Dispatch<CheckSnapshotAccess>);
   AddRoute<&Operations::open>(operations, Dispatch<OpenSnapshotFile>);
   AddRoute<&Operations::read>(operations, Dispatch<ReadFromSnapshot>);
   AddRoute<&Operations::lseek>(operations, Dispatch<SeekInSnapshotFile>);

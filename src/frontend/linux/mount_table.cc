@@ -25,6 +25,7 @@ struct MountEntry {
   std::string root;
   std::string mount_point;
   std::string type;
+  bool has_nosuid = false;
 };
 
 // By mount id. After chroot(2) it omits each mount whose root is outside the process's root
@@ -43,6 +44,7 @@ MountTable ParseMountTable(const std::string& mount_info) {
       entry.parent_id = fields[1];
       entry.device = fields[2];
       entry.type = fields[type_index];
+      entry.has_nosuid = fields[kMountPointIndex + 1].find(",nosuid") != std::string::npos;
       table[fields[0]] = std::move(entry);
     }
   }
@@ -123,6 +125,14 @@ Status CheckNoMountInTree(pid_t thread_id, const std::string& device,
     }
   }
   return {};
+}
+
+bool HasOnlyNosuidMounts(pid_t thread_id, const std::string& device) {
+  MountTable table =
+      ParseMountTable(ReadTextFile(fmt::format("/proc/{}/mountinfo", thread_id)).value_or(""));
+  std::erase_if(table, [&](const auto& mount) { return mount.second.device != device; });
+  return !table.empty() &&
+         std::ranges::all_of(table, [](const auto& mount) { return mount.second.has_nosuid; });
 }
 
 std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info) {

@@ -22,6 +22,9 @@ std::vector<std::filesystem::path> ListMountViews();
 Status CheckNoMountInTree(pid_t thread_id, const std::string& device,
                           const std::filesystem::path& tree);
 
+// Whether `thread_id` sees a mount of `device`, and all that it sees have "nosuid". Blocks.
+bool HasOnlyNosuidMounts(pid_t thread_id, const std::string& device);
+
 // Returns the mount points in `mount_info`, the text of /proc/PID/mountinfo, that may lie inside a
 // Diskbound mount, without the path of that mount.
 std::vector<std::filesystem::path> ParseNestedMountPoints(const std::string& mount_info);

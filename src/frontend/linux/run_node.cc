@@ -77,12 +77,7 @@ void RaiseDescriptorLimit() {
 }
 
 CallCounterState GetRequestedCounterState(const MountOptions& options) {
-  if (!options.uses_call_counters) {
-    return CallCounterState::kDisabled;
-  }
-  return std::ranges::count(options.kernel_options, "default_permissions") > 0
-             ? CallCounterState::kOn
-             : CallCounterState::kNoDefaultPermissions;
+  return options.uses_call_counters ? CallCounterState::kOn : CallCounterState::kDisabled;
 }
 
 bool IsReadOnly(const MountOptions& options) {

@@ -61,8 +61,8 @@ Status CheckDirectory(const Credentials& caller, const Result<Inode>& directory,
 // Whether `caller` may remove or replace the entry for `inode` in `directory`.
 Status CheckRemoval(const Credentials& caller, const Inode& directory, const Inode& inode);
 
-// The part of fs.protected_hardlinks that the kernel skips without `default_permissions`: a link to
-// another user's file takes read and write permission. Fails with EPERM.
+// As with fs.protected_hardlinks, a link to another user's file takes read and write permission.
+// Fails with EPERM.
 Status CheckLinkPermission(const Credentials& caller, const Inode& inode);
 
 // Completes `inode`, whose mode is set, as a new inode of `caller` with one link in `parent`.

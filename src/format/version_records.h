@@ -30,13 +30,15 @@ struct RecordCopy {
   }
 
   RecordAddress source;
-  // The directory of a bucket or a directory state, if it is known.
+  // The directory of a bucket or a directory state, if it is known. For a file, its `parent` if
+  // that has been confirmed.
   InodeId directory;
   uint32_t birth_epoch = 0;
   uint32_t death_epoch = 0;
-  // Has no deferred intent.
+  // Has no deferred intent. It is empty for a value that was lost before a repair.
   Bytes body;
-  // The death epoch and the block of each earlier copy that a snapshot needed, oldest first.
+  // The death epoch and the block of each earlier copy that a snapshot needed, oldest first. If
+  // the first was unreadable, only it lists those before it.
   std::vector<VersionTag> older_copies;
 };
 

@@ -19,6 +19,8 @@ struct ProjectMembership {
   // The snapshots of this project, or of kAllProjects, before `former_epoch` also count.
   ProjectId former_project = kVolumeProject;
   uint32_t former_epoch = 0;
+  // For a file: its `parent` has been confirmed to have its entry.
+  bool has_confirmed_parent = false;
 };
 
 class Catalog {

@@ -1,18 +1,20 @@
 #include "node/catalog/project_resolver.h"
 
 #include "base/coverage.h"
+#include "format/rebuild_marks.h"
 
 namespace diskbound {
 
 ProjectResolver::Ancestor ProjectResolver::MakeAncestor(InodeId id, const Inode& inode) const {
   Ancestor ancestor = {inode.parent, GetFormerMembership(inode), inode.is_removed_tree};
+  // Release 0.4.0 marked a replaced directory only by removing its permissions.
+  ancestor.may_be_replaced =
+      (IsReplacedDirectory(inode) || inode.mode == S_IFDIR) && id != root_ && !IsProjectRoot(inode);
   if (inode.link_count == 0) {
     ancestor.parent = {};
   } else if (id == root_ || IsProjectRoot(inode)) {
     ancestor.own.project = inode.project;
-  } else if (S_ISDIR(inode.mode)) {
-    ancestor.may_be_replaced = inode.mode == S_IFDIR;
-  } else if (inode.link_count > 1 || !inode.identifies_entry) {
+  } else if (!S_ISDIR(inode.mode) && (inode.link_count > 1 || !inode.identifies_entry)) {
     ancestor.own.project = kAllProjects;
   }
   return ancestor;
@@ -22,13 +24,27 @@ Task<Result<ProjectMembership>> ProjectResolver::ResolveDirectory(InodeId id) {
   return ResolveChain({.parent = id}, Subject::kDirectoryRecords);
 }
 
-Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const Inode& inode) {
+Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const Inode& inode,
+                                                              bool is_in_parent) {
   Ancestor start = MakeAncestor(id, inode);
   // A snapshot of the enclosing project reads this inode to learn that it must stop here.
   if (IsProjectRoot(inode)) {
     start.own.project = kAllProjects;
   }
-  return ResolveChain(start);
+  CO_ASSIGN_OR_RETURN(ProjectMembership membership, co_await ResolveChain(start));
+  const auto is_foreign = [&](const SnapshotEntry& snapshot) {
+    return snapshot.epoch >= inode.birth_epoch && snapshot.project != membership.project;
+  };
+  // A wrong parent matters only to the snapshots of another project.
+  if (!S_ISDIR(inode.mode) && inode.link_count == 1 && membership.project != kAllProjects &&
+      std::ranges::any_of(catalog_->GetSnapshots(), is_foreign)) {
+    if (!is_in_parent) {
+      CO_ASSIGN_OR_RETURN(is_in_parent, co_await entries_.IsInParent(id, inode));
+    }
+    membership.has_confirmed_parent = is_in_parent;
+    membership.project = is_in_parent ? membership.project : kAllProjects;
+  }
+  co_return membership;
 }
 
 Task<Result<std::optional<ProjectId>>> ProjectResolver::FindEnclosingProject(InodeId id) {
@@ -67,7 +83,7 @@ Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
   InodeId checkpoint;
   InodeId id = start.parent;
   for (size_t depth = 1; !membership.project && id != InodeId(); ++depth) {
-    if (id == checkpoint) {
+    if (id == checkpoint || !IsOnDevice(reader_.GetVolume(), id.GetAddress())) {
       co_return std::nullopt;
     }
     checkpoint = std::has_single_bit(depth) ? id : checkpoint;

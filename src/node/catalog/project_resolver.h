@@ -3,6 +3,7 @@
 #pragma once
 
 #include "node/catalog/catalog.h"
+#include "node/catalog/entry_verifier.h"
 #include "node/transaction/record_reader.h"
 
 namespace diskbound {
@@ -24,7 +25,8 @@ class ProjectResolver {
   // For the buckets and the state of the directory `id`.
   Task<Result<ProjectMembership>> ResolveDirectory(InodeId id);
   // For the record and the blocks of the inode `id`, whose value before a change is `inode`.
-  Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode);
+  // `is_in_parent` says that the commit depends on a leaf of `inode.parent` with its entry.
+  Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode, bool is_in_parent);
 
   // Returns the project that contains the entries of the directory `id`, if that is known.
   Task<Result<std::optional<ProjectId>>> FindEnclosingProject(InodeId id);
@@ -42,7 +44,7 @@ class ProjectResolver {
     InodeId parent;
     ProjectMembership own;
     bool is_removed_tree = false;
-    // A repair leaves a directory with no permissions, and moves its files without changing them.
+    // An inode that names this directory may be in its successor.
     bool may_be_replaced = false;
   };
   // What a chain starts with.
@@ -59,6 +61,7 @@ class ProjectResolver {
   const CatalogPointer catalog_;
   const uint32_t epoch_;
   BoundedCache<InodeId, Ancestor> ancestors_{kAncestorCacheSize};
+  EntryVerifier entries_{reader_};
 };
 
 }  // namespace diskbound

@@ -22,10 +22,15 @@ Task<Result<bool>> RetainAttachment(Session& session, Transaction& transaction, 
   }
   // An attachment stores no birth epoch, but it is as old as a snapshot only if the copy has it.
   if (*epoch < version->tag.epoch) {
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<RecordCopy> copy,
-        co_await ReadTaggedCopy(session.GetVolume(), id.GetAddress(), version->tag));
-    if (!copy || DecodeBody<Inode>(copy->body).value_or(Inode()).*field != inode.*field) {
+    const Result<std::optional<RecordCopy>> copy =
+        co_await ReadTaggedCopy(session.GetVolume(), id.GetAddress(), version->tag);
+    if (!IsDamage(copy)) {
+      CO_RETURN_IF_ERROR(copy);
+    }
+    // A copy that is unreadable or lost may have had it, like the older ones.
+    const std::optional<Inode> copied =
+        copy && *copy ? DecodeBody<Inode>((*copy)->body) : std::nullopt;
+    if (copied && (*copied).*field != inode.*field) {
       co_return false;
     }
   }

@@ -12,10 +12,15 @@
 
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "format/entry_fields.h"
 #include "format/lost_and_found.h"
+#include "format/rebuild_marks.h"
+#include "node/file/attachment.h"
 #include "node/operations/call.h"
+#include "node/operations/entry_identity.h"
 #include "node/operations/isolation.h"
 #include "node/operations/path_keys.h"
+#include "node/operations/quota_checks.h"
 #include "node/paths/directory_change.h"
 #include "node/volume/immutable_block.h"
 
@@ -141,6 +146,17 @@ Task<Result<std::optional<BlockPointer>>> VisitBuckets(BucketVisitor visit, Reco
   }
 }
 
+// Like DirectoryChange::Run, for changes of the buckets of `id`. Its inode may be damaged.
+Task<Status> ChangeOldDirectory(Node& node, DirectoryChange& change, InodeId id,
+                                bool is_inode_damaged, TransactionBody body) {
+  std::multiset<InodeId>& rebuilt = node.removal_guard.GetRebuiltDirectories();
+  const absl::Cleanup erase_directory =
+      [&rebuilt, position = rebuilt.insert(is_inode_damaged ? id : InodeId())] {
+        rebuilt.erase(position);
+      };
+  co_return co_await change.Run(body);
+}
+
 // One call's transaction of steps 1 and 2.
 class RebuildStep {
  public:
@@ -158,28 +174,14 @@ class RebuildStep {
     if (view.is_damaged || view.children) {
       co_return view;
     }
-    CO_RETURN_IF_ERROR(co_await Run([&](Transaction& transaction) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(view, co_await LoadBucket(transaction, address));
-      if (view.children || view.is_tombstone) {
-        co_return Status();
-      }
-      EntryEditor editor(session_, node_.trie, transaction);
-      CO_RETURN_IF_ERROR(co_await MoveEntries(editor, view.entries));
-      CO_RETURN_IF_ERROR(co_await editor.Finish());
-      // An empty leaf needs the recall of the contents key too.
-      transaction.SetDirectory(address, old_id_);
-      if (address != old_id_.GetAddress(kRootBucketIndex)) {
-        transaction.Write(address, Tombstone());
-        co_return Status();
-      }
-      // A tombstone in the root bucket means a removal, so that gets sealed children.
-      CO_ASSIGN_OR_RETURN(view.children, co_await session_.GetAllocator().AllocateRecordBlock(
-                                             transaction, ReserveAccess::kNodeReserve));
-      transaction.WriteRecords(*view.children,
-                               std::vector(kSectorsPerBlock, EncodeBody(Tombstone())));
-      transaction.Write(address, InteriorBucket{*view.children});
-      co_return Status();
-    }));
+    const auto seal = [&](Transaction& transaction) {
+      return WriteSeal(transaction, address, view);
+    };
+    Status status = co_await Run(seal);
+    while (!status) {
+      CO_RETURN_IF_ERROR(co_await PrepareRetry(view.entries, status));
+      status = co_await Run(seal);
+    }
     co_return view;
   }
 
@@ -212,8 +214,10 @@ class RebuildStep {
       editor.Put(old_position, new_id_, DT_DIR);
       editor.Remove(new_position);
       editor.Put(isolated.position, old_id_, DT_DIR);
-      CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, new_id_, plan_.old_entry.directory));
-      CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, old_id_, plan_.new_entry.directory));
+      CO_RETURN_IF_ERROR(
+          co_await MoveDirectory(transaction, new_id_, plan_.new_entry, plan_.old_entry));
+      CO_RETURN_IF_ERROR(
+          co_await MoveDirectory(transaction, old_id_, plan_.old_entry, plan_.isolated_entry));
       CO_RETURN_IF_ERROR(co_await TransferAttributes(transaction));
       co_return co_await editor.Finish();
     }));
@@ -225,27 +229,84 @@ class RebuildStep {
   Task<Result<BucketView>> Inspect(RecordAddress address) {
     CO_ASSIGN_OR_RETURN(BucketView view, co_await InspectBucket(node_, session_, address));
     if (plan_.is_inode_damaged) {
-      damaged_directories_.insert(old_id_);
+      damaged_inodes_.insert(old_id_);
     }
     for (const DirectoryEntry& entry : view.entries) {
       if (entry.type == DT_DIR) {
         CO_ASSIGN_OR_RETURN(const bool is_damaged,
                             co_await IsInodeDamaged(node_, session_, entry.inode));
         if (is_damaged) {
-          damaged_directories_.insert(entry.inode);
+          damaged_inodes_.insert(entry.inode);
         }
       }
     }
     co_return view;
   }
 
+  // Sets `view` to the bucket at `address`, and moves its entries if it is a leaf.
+  Task<Status> WriteSeal(Transaction& transaction, RecordAddress address, BucketView& view) {
+    CO_ASSIGN_OR_RETURN(view, co_await LoadBucket(transaction, address));
+    if (view.children || view.is_tombstone) {
+      co_return Status();
+    }
+    EntryEditor editor(session_, node_.trie, transaction);
+    CO_RETURN_IF_ERROR(co_await MoveEntries(editor, view.entries));
+    CO_RETURN_IF_ERROR(co_await editor.Finish());
+    // An empty leaf needs the recall of the contents key too.
+    transaction.SetDirectory(address, old_id_);
+    if (address != old_id_.GetAddress(kRootBucketIndex)) {
+      transaction.Write(address, Seal());
+      co_return Status();
+    }
+    // A tombstone in the root bucket means a removal, so that gets sealed children.
+    CO_ASSIGN_OR_RETURN(view.children, co_await session_.GetAllocator().AllocateRecordBlock(
+                                           transaction, ReserveAccess::kNodeReserve));
+    transaction.WriteRecords(*view.children, std::vector(kSectorsPerBlock, EncodeBody(Seal())));
+    transaction.Write(address, InteriorBucket{*view.children});
+    co_return Status();
+  }
+
+  // Removes the cause of `failure`, the result of a move of `entries`, or else returns it.
+  Task<Status> PrepareRetry(const std::vector<DirectoryEntry>& entries, Status failure) {
+    // The copies of the subdirectories exceed the allocation log, so each gets a transaction.
+    if (HasErrorCode(failure, E2BIG) &&
+        std::exchange(copied_epoch_, session_.GetCoverage().GetEpoch()) !=
+            session_.GetCoverage().GetEpoch()) {
+      for (const DirectoryEntry& entry : entries) {
+        if (entry.type == DT_DIR && !damaged_inodes_.contains(entry.inode)) {
+          CO_RETURN_IF_ERROR(co_await AdvanceChangeTime(entry.inode));
+        }
+      }
+      co_return Status();
+    }
+    const SectorNumber sector(IsDamage(failure) ? failure.error().sector.value_or(0) : 0);
+    for (const DirectoryEntry& entry : entries) {
+      if (entry.inode.block == GetContainingBlock(sector) &&
+          damaged_inodes_.insert(entry.inode).second) {
+        co_return Status();
+      }
+    }
+    co_return failure;
+  }
+
+  Task<Status> AdvanceChangeTime(InodeId directory) {
+    co_return co_await Run([&](Transaction& transaction) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, directory));
+      inode.change_time = AdvanceTime(inode.change_time, node_.GetWallTime());
+      transaction.Write(directory.GetAddress(), inode);
+      change_.AddDirectory(transaction, directory);
+      co_return Status();
+    });
+  }
+
+  // The entries pass through lost+found only on their way back, and stay charged to their project.
   Task<Status> Run(TransactionBody body) {
-    std::multiset<InodeId>& rebuilt = node_.removal_guard.GetRebuiltDirectories();
-    const absl::Cleanup erase_directory =
-        [&rebuilt, position = rebuilt.insert(plan_.is_inode_damaged ? old_id_ : InodeId())] {
-          rebuilt.erase(position);
-        };
-    CO_RETURN_IF_ERROR(co_await change_.Run(body));
+    const auto run_uncharged = [&](Transaction& transaction) {
+      transaction.SetUncharged();
+      return body(transaction);
+    };
+    CO_RETURN_IF_ERROR(co_await ChangeOldDirectory(node_, change_, old_id_, plan_.is_inode_damaged,
+                                                   run_uncharged));
     for (const InodeId id : moved_directories_) {
       co_await RecallPathKey(session_, id);
     }
@@ -254,6 +315,16 @@ class RebuildStep {
 
   // `entries` must outlive `editor`.
   Task<Status> MoveEntries(EntryEditor& editor, const std::vector<DirectoryEntry>& entries) {
+    Transaction& transaction = editor.GetTransaction();
+    // An intent on an unreadable sector could not be rolled back, so no cached inode may be used.
+    const auto load_inode = [&](const DirectoryEntry& entry) -> Task<Status> {
+      node_.reader.Evict(entry.inode.GetAddress());
+      if (!damaged_inodes_.contains(entry.inode)) {
+        std::ignore = co_await transaction.Load(entry.inode.GetAddress(), /*allows_cached=*/false);
+      }
+      co_return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await ForEachConcurrently(entries, kRecordCapacity, load_inode));
     for (const DirectoryEntry& entry : entries) {
       CO_ASSIGN_OR_RETURN(const EntryEditor::Position source,
                           co_await editor.Find(old_id_, entry.name));
@@ -265,21 +336,36 @@ class RebuildStep {
       }
       editor.Remove(source);
       editor.Put(target, entry.inode, entry.type);
+      const EntryName old_name = {old_id_, entry.name};
+      const EntryName new_name = {new_id_, entry.name};
       if (entry.type == DT_DIR) {
-        CO_RETURN_IF_ERROR(co_await MoveDirectory(editor.GetTransaction(), entry.inode, new_id_));
+        CO_RETURN_IF_ERROR(co_await MoveDirectory(transaction, entry.inode, old_name, new_name));
+      } else if (Status status = co_await MoveInode(transaction, entry.inode, old_name, new_name);
+                 !IsDamage(status)) {
+        CO_RETURN_IF_ERROR(status);
       }
     }
     co_return Status();
   }
 
-  Task<Status> MoveDirectory(Transaction& transaction, InodeId id, InodeId destination) {
-    CO_RETURN_IF_ERROR(co_await LockAncestors(session_, transaction, id, destination));
-    if (!damaged_directories_.contains(id)) {
-      CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
-      CO_RETURN_IF_ERROR(co_await session_.GetCoverage().PreserveMembership(id, inode));
-      inode.parent = destination;
-      transaction.Write(id.GetAddress(), inode);
+  // A damaged inode keeps its `parent`, which CorrectParent sets once the sector works again.
+  Task<Status> MoveInode(Transaction& transaction, InodeId id, const EntryName& source,
+                         const EntryName& target) {
+    if (damaged_inodes_.contains(id)) {
+      co_return Status();
     }
+    CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
+    const ProjectId charged_project = inode.project;
+    CO_RETURN_IF_ERROR(co_await RecordMovedEntry(session_, id, source, target, inode));
+    inode.project = charged_project;
+    transaction.Write(id.GetAddress(), inode);
+    co_return Status();
+  }
+
+  Task<Status> MoveDirectory(Transaction& transaction, InodeId id, const EntryName& source,
+                             const EntryName& target) {
+    CO_RETURN_IF_ERROR(co_await LockAncestors(session_, transaction, id, target.directory));
+    CO_RETURN_IF_ERROR(co_await MoveInode(transaction, id, source, target));
     change_.AddDirectory(transaction, id);
     moved_directories_.insert(id);
     co_return Status();
@@ -287,33 +373,45 @@ class RebuildStep {
 
   Task<Status> TransferAttributes(Transaction& transaction) {
     CO_ASSIGN_OR_RETURN(Inode new_inode, co_await ReadEntryInode(transaction, new_id_));
-    // The files have moved without a change of their inodes, whatever snapshots contain them.
-    new_inode.former_project = kAllProjects;
-    new_inode.former_epoch = transaction.GetEpoch();
     if (plan_.is_inode_damaged) {
       new_inode.access_time = repair_protocol::kLostInodeAccessTime;
       transaction.Write(new_id_.GetAddress(), new_inode);
       co_return Status();
     }
     CO_ASSIGN_OR_RETURN(Inode old_inode, co_await ReadEntryInode(transaction, old_id_));
+    MarkAsReplaced(old_inode);
     // A damaged leaf has no seal, and would accept entries if its sector worked again.
     new_inode.mode = std::exchange(old_inode.mode, S_IFDIR);
     new_inode.uid = old_inode.uid;
     new_inode.gid = old_inode.gid;
     new_inode.is_immutable = std::exchange(old_inode.is_immutable, false);
     new_inode.is_append_only = std::exchange(old_inode.is_append_only, false);
-    for (const auto field : {&Inode::extended_attributes, &Inode::access_control_list}) {
-      if (std::ranges::count(plan_.damaged_attachments, old_inode.*field) == 0) {
-        std::swap(new_inode.*field, old_inode.*field);
-        continue;
-      }
+    transaction.Write(old_id_.GetAddress(), old_inode);
+    CO_RETURN_IF_ERROR(co_await CopyAttachment<ExtendedAttribute>(
+        transaction, &Inode::extended_attributes, old_inode, new_inode));
+    CO_RETURN_IF_ERROR(co_await CopyAttachment<AclEntry>(transaction, &Inode::access_control_list,
+                                                         old_inode, new_inode));
+    transaction.Write(new_id_.GetAddress(), new_inode);
+    co_return Status();
+  }
+
+  // The old block stays with the old inode, through which snapshots retain it.
+  template <typename Entry>
+  Task<Status> CopyAttachment(Transaction& transaction, Attachment Inode::* field,
+                              const Inode& old_inode, Inode& new_inode) {
+    if (std::ranges::count(plan_.damaged_attachments, old_inode.*field) > 0) {
       new_inode.access_time = repair_protocol::kIncompleteAccessTime;
       if (field == &Inode::access_control_list) {
         new_inode.mode = RestrictModeToOwner(new_inode.mode);
       }
+      co_return Status();
     }
-    transaction.Write(old_id_.GetAddress(), old_inode);
-    transaction.Write(new_id_.GetAddress(), new_inode);
+    CO_ASSIGN_OR_RETURN(AttachedList<Entry> list,
+                        co_await ReadAttachedList<Entry>(session_, transaction, old_id_, field));
+    list.inode = new_inode;
+    CO_RETURN_IF_ERROR(co_await WriteAttachedList(session_, transaction, new_id_, field, list,
+                                                  FreeMethod::kGarbageInode));
+    new_inode = std::move(list.inode);
     co_return Status();
   }
 
@@ -324,8 +422,10 @@ class RebuildStep {
   const InodeId old_id_;
   const InodeId new_id_;
   DirectoryChange change_{node_.directory_keys, session_};
-  std::set<InodeId> damaged_directories_;
+  std::set<InodeId> damaged_inodes_;
   std::set<InodeId> moved_directories_;
+  // The epoch in which PrepareRetry has had the subdirectories copied.
+  std::optional<uint32_t> copied_epoch_;
 };
 
 Task<Result<BucketView>> SealOldBucket(Node& node, Session& session, const Credentials& caller,
@@ -357,7 +457,8 @@ Task<Result<BucketView>> InspectLinkedBucket(Node& node, Session& session, Recor
   co_return view;
 }
 
-Task<Result<BucketView>> UnsealBucket(Node& node, Session& session, RecordAddress address,
+Task<Result<BucketView>> UnsealBucket(Node& node, Session& session, InodeId id,
+                                      bool is_inode_damaged, RecordAddress address,
                                       std::optional<RecordAddress> parent) {
   CO_ASSIGN_OR_RETURN(BucketView view,
                       co_await InspectLinkedBucket(node, session, address, parent));
@@ -371,32 +472,54 @@ Task<Result<BucketView>> UnsealBucket(Node& node, Session& session, RecordAddres
         interior->children.allocation_id == address.allocation_id) {
       transaction.Lock(*parent);
       transaction.Write(address, LeafBucket());
+      transaction.SetOwner(address, id);
     }
     co_return Status();
   };
   if (view.is_tombstone) {
-    CO_RETURN_IF_ERROR(co_await session.Run(unseal));
+    DirectoryChange change(node.directory_keys, session);
+    CO_RETURN_IF_ERROR(co_await ChangeOldDirectory(node, change, id, is_inode_damaged, unseal));
   }
   co_return view;
 }
 
-// Completes the move of a directory whose inode was unreadable at the time.
+// For a move between both directories whose transactions have not transferred all usage.
+Task<Status> RecountProjects(Node& node, Session& session, InodeId source, InodeId target) {
+  co_await RecountAfterTreeRemoval(node, session, source);
+  co_await RecountAfterTreeRemoval(node, session, target);
+  co_return Status();
+}
+
+// Completes the move of an inode that was unreadable at the time.
 Task<Status> CorrectParent(Node& node, Session& session, const Credentials& caller,
                            const EntryName& entry) {
   const InodeId id = entry.expected_inode.value();
   DirectoryChange change(node.directory_keys, session);
-  co_return co_await change.Run([&](Transaction& transaction) -> Task<Status> {
+  std::optional<InodeId> previous_parent;
+  CO_RETURN_IF_ERROR(co_await change.Run([&](Transaction& transaction) -> Task<Status> {
+    previous_parent.reset();
     EntryEditor editor(session, node.trie, transaction);
     CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
-    CO_RETURN_IF_ERROR(co_await LocateExistingEntry(node, editor, caller, entry));
-    if (inode.parent != entry.directory) {
-      CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
-      inode.parent = entry.directory;
+    CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
+                        co_await LocateExistingEntry(node, editor, caller, entry));
+    const NameHash hash(entry.name, node.volume.GetSuperblock().volume_key);
+    if (inode.link_count == 1 &&
+        (HasWrongParent(inode, entry.directory) || HasWrongHashes(inode, hash))) {
+      previous_parent = inode.parent;
+      node.removal_guard.RecordLookup(entry, id, inode);
+      CorrectOnlyEntry(session, entry, inode);
+      editor.LockLeaf(position);
+      transaction.SetUncharged();
       transaction.Write(id.GetAddress(), inode);
-      change.AddDirectory(transaction, id);
+      if (S_ISDIR(inode.mode)) {
+        change.AddDirectory(transaction, id);
+      }
     }
     co_return Status();
-  });
+  }));
+  co_return previous_parent
+      ? co_await RecountProjects(node, session, *previous_parent, entry.directory)
+      : Status();
 }
 
 // Rewrites `entry` unchanged.
@@ -475,7 +598,8 @@ Task<Status> CheckSuccessorFits(Node& node, InodeId id, uint64_t available_block
     co_return view;
   };
   CO_RETURN_IF_ERROR(co_await VisitBuckets(count_bucket, id.GetAddress(kRootBucketIndex)));
-  const uint64_t block_count = allocating_sectors.size();
+  constexpr uint64_t kCopiedAttachmentCount = 2;
+  const uint64_t block_count = allocating_sectors.size() + kCopiedAttachmentCount;
   if (!has_seal && block_count > available_block_count) {
     co_return MakeError(ENOSPC, "the rebuild needs {} available blocks, and the volume has {}",
                         block_count, available_block_count);
@@ -498,9 +622,10 @@ Task<Result<bool>> HasDamagedRecords(Node& node, InodeId id) {
   co_return is_damaged;
 }
 
-Task<Status> UnsealTrie(Node& node, InodeId id) {
+Task<Status> UnsealTrie(Node& node, InodeId id, bool is_inode_damaged) {
   const auto unseal = [&](RecordAddress address, std::optional<RecordAddress> parent) {
-    return RunCall<UnsealBucket>(node, CallType::kDirectoryChange, address, parent);
+    return RunCall<UnsealBucket>(node, CallType::kDirectoryChange, id, is_inode_damaged, address,
+                                 parent);
   };
   CO_RETURN_IF_ERROR(co_await VisitBuckets(unseal, id.GetAddress(kRootBucketIndex)));
   co_return Status();
@@ -519,7 +644,9 @@ Task<Status> RebuildDirectory(Node& node, const Credentials& caller, const Rebui
                                                                 caller, plan, children));
   }
   CountBranch("repair.directory_rebuilt");
-  co_return Status();
+  // The damaged part has left the project. The cut also ends what nodes know of the successor.
+  co_return co_await RunCall<RecountProjects>(node, CallType::kDirectoryChange,
+                                              plan.old_entry.directory, plan.new_entry.directory);
 }
 
 }  // namespace
@@ -542,6 +669,8 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
     if (!HasErrorCode(path, EALREADY)) {
       co_return path;
     }
+    CO_RETURN_IF_ERROR(
+        co_await RunCall<CorrectParent>(*node_, CallType::kDirectoryChange, caller, entry));
     co_return co_await IsolateIfDataIsDamaged(*this, *node_, caller, entry);
   }
   CO_ASSIGN_OR_RETURN(const bool is_inode_damaged,
@@ -568,7 +697,7 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
       const LostAndFound directory,
       co_await OpenLostAndFoundForRebuild(*this, caller, found.inode, successor_name));
   if (entry.directory == directory.id && HasIsolatedName(found)) {
-    CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode));
+    CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode, is_inode_damaged));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
     co_return is_damaged || is_inode_damaged || !damaged_attachments.empty()
         ? directory.GetPath(entry)

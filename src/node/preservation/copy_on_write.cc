@@ -3,6 +3,7 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
+#include "format/rebuild_marks.h"
 #include "node/directory/directory_state.h"
 #include "node/directory/entry_editor.h"
 #include "node/session/garbage_inode.h"
@@ -24,7 +25,10 @@ bool ChangesDirectoryRecord(const RecordChange& change) {
     return !changed || changed->modification_time != state->modification_time ||
            changed->change_time != state->change_time;
   }
-  // A tombstone reads as an empty leaf.
+  if (IsSeal(change.GetOldBody()) != IsSeal(change.GetNewBody())) {
+    return true;
+  }
+  // Any other tombstone reads as an empty leaf.
   if (change.changed->Is<Tombstone>() && change.GetOldBody() == EncodeBody(LeafBucket())) {
     return false;
   }
@@ -109,6 +113,18 @@ class CopyPlan {
     co_return Status();
   }
 
+  // Whether the transaction changes a leaf of `directory` that has had an entry for the inode `id`.
+  [[nodiscard]] bool ChangesEntry(InodeId directory, InodeId id) const {
+    bool is_found = false;
+    transaction_.VisitRecords([&](const RecordChange& change) {
+      if (directory != InodeId() && change.directory == directory) {
+        const LeafBucket leaf = DecodeBody<LeafBucket>(change.GetOldBody()).value_or(LeafBucket());
+        is_found |= std::ranges::count(leaf.entries, id, &DirectoryEntry::inode) > 0;
+      }
+    });
+    return is_found;
+  }
+
   Task<Status> PlanInodeChange(const RecordChange& change, const Inode& inode) {
     const uint32_t birth_epoch = std::max(change.original->tag.epoch, inode.birth_epoch);
     if (inode.mode == 0 || !coverage_.MayCover(birth_epoch)) {
@@ -124,11 +140,12 @@ class CopyPlan {
     if (!is_visible && !is_last_unlink) {
       co_return Status();
     }
-    CO_ASSIGN_OR_RETURN(
-        const ProjectMembership membership,
-        co_await coverage_.ResolveInode(GetBlockPointer(change.original->address), inode));
+    const InodeId id = GetBlockPointer(change.original->address);
+    CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
+                        co_await coverage_.ResolveInode(id, inode, ChangesEntry(inode.parent, id)));
     if (is_visible) {
-      AddIfCovered({change, InodeId(), membership, birth_epoch});
+      AddIfCovered({change, membership.has_confirmed_parent ? inode.parent : InodeId(), membership,
+                    birth_epoch});
     } else if (coverage_.FindNewestEpoch(membership, birth_epoch, epoch_)) {
       change.changed->SetBody(EncodeBody(changed));
     }
@@ -257,9 +274,14 @@ class CopyPlan {
     if (!coverage_.FindNewestEpoch(copy.membership, 0, original.tag.epoch)) {
       co_return needed;
     }
-    CO_ASSIGN_OR_RETURN(
-        std::optional<RecordCopy> previous,
-        co_await ReadTaggedCopy(session_.GetVolume(), original.address, original.tag));
+    Result<std::optional<RecordCopy>> read =
+        co_await ReadTaggedCopy(session_.GetVolume(), original.address, original.tag);
+    // Once the sector works again, readers find the older copies through that one.
+    if (IsDamage(read)) {
+      CountBranch("snapshot.unreadable_copy_listed");
+      co_return std::vector{original.tag};
+    }
+    CO_ASSIGN_OR_RETURN(std::optional<RecordCopy> previous, std::move(read));
     // No snapshot needs it any more, or it is lost, or the intent will miscompare.
     if (!previous) {
       co_return needed;

@@ -3,6 +3,7 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "format/catalog_records.h"
+#include "format/entry_fields.h"
 #include "node/projects/fingerprint.h"
 #include "node/versions/epoch_reader.h"
 
@@ -10,8 +11,6 @@ namespace diskbound {
 namespace {
 
 constexpr size_t kMaxHintReadCount = 64;
-// Inode::stem_hash and Inode::name_hash select a child down to this depth.
-constexpr size_t kMaxHashedDepth = 8;
 
 }  // namespace
 
@@ -61,12 +60,10 @@ Task<Status> ChangeHintFinder::ReadEntriesBelow(RecordAddress address, uint32_t 
     co_return MakeError(ESTALE, "sector {} has no bucket in epoch {}", address.sector, epoch);
   }
   std::vector<RecordAddress> children;
+  const std::optional<RecordAddress> only_child =
+      file != nullptr ? FindChildOfEntry(*interior, depth, *file) : std::nullopt;
   for (size_t index = 0; index < kSectorsPerBlock; ++index) {
-    if (file == nullptr || depth >= kMaxHashedDepth ||
-        ((interior->hash_input == HashInput::kStem ? file->stem_hash : file->name_hash) >>
-         (3 * depth)) %
-                kSectorsPerBlock ==
-            index) {
+    if (!only_child || only_child == interior->children.GetAddress(index)) {
       children.push_back(interior->children.GetAddress(index));
     }
   }
@@ -121,7 +118,8 @@ Task<Status> ChangeHintFinder::CheckFileUnchanged(InodeId id, const Inode& inode
                   id.block);
 }
 
-Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
+Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode,
+                                           bool has_confirmed_parent) {
   if (!inode.identifies_entry || inode.link_count != 1) {
     co_return co_await CheckFileUnchanged(id, inode);
   }
@@ -132,9 +130,10 @@ Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
   // Only the newer snapshot has the entry of a file that has moved into the project.
   for (const uint32_t epoch : {old_epoch_, new_epoch_}) {
     std::vector<DirectoryEntry> entries;
-    // An error has the effect of a missing entry.
-    std::ignore = co_await ReadEntriesBelow(inode.parent.GetAddress(kRootBucketIndex), epoch, 0,
-                                            &inode, entries);
+    // ESTALE: no snapshot of `epoch` has the bucket.
+    const Status status = co_await ReadEntriesBelow(inode.parent.GetAddress(kRootBucketIndex),
+                                                    epoch, 0, &inode, entries);
+    has_confirmed_parent &= status || (HasErrorCode(status, ESTALE) && !status.error().sector);
     if (const auto entry = std::ranges::find(entries, id, &DirectoryEntry::inode);
         entry != entries.end()) {
       CO_ASSIGN_OR_RETURN(DirectoryHints* const hints, GetHints(inode.parent));
@@ -142,11 +141,15 @@ Task<Status> ChangeHintFinder::AddFileCopy(InodeId id, const Inode& inode) {
       co_return Status();
     }
   }
+  // The file is in another project, or the leaves show its moves.
+  if (has_confirmed_parent) {
+    co_return Status();
+  }
   const Result<std::optional<Inode>> parent = co_await ReadOldDirectory(inode.parent);
   if (parent && !*parent) {
     co_return Status();
   }
-  // A repair moves an entry without a change of its inode.
+  // A repair may have moved the entry without a change of its inode.
   co_return co_await CheckFileUnchanged(id, inode);
 }
 
@@ -154,7 +157,7 @@ Task<Status> ChangeHintFinder::AddCopy(const RecordCopy& copy) {
   if (const std::optional<Inode> inode = DecodeBody<Inode>(copy.body)) {
     const InodeId id = {GetContainingBlock(copy.source.sector), copy.source.allocation_id};
     co_return S_ISDIR(inode->mode) ? GetHints(id).map([](DirectoryHints* /*hints*/) {})
-                                   : co_await AddFileCopy(id, *inode);
+                                   : co_await AddFileCopy(id, *inode, copy.directory != InodeId());
   }
   co_return HasType<DirectoryState>(copy.body)
       ? GetHints(copy.directory).map([](DirectoryHints* /*hints*/) {})

@@ -50,7 +50,7 @@ class ChangeHintFinder {
   Task<Status> AddBucketCopy(const RecordCopy& copy);
   // For a copied file whose entry is unknown.
   Task<Status> CheckFileUnchanged(InodeId id, const Inode& inode);
-  Task<Status> AddFileCopy(InodeId id, const Inode& inode);
+  Task<Status> AddFileCopy(InodeId id, const Inode& inode, bool has_confirmed_parent);
   // Reads the parent of each directory that has none yet. Returns those directories by parent.
   Task<Result<std::map<InodeId, std::set<InodeId>>>> ReadParents();
   Task<Status> AddSubdirectoryNames(InodeId parent, const std::set<InodeId>& children);

@@ -6,6 +6,7 @@
 
 #include "base/concurrency.h"
 #include "format/name_hash.h"
+#include "format/rebuild_marks.h"
 #include "node/versions/epoch_reader.h"
 
 namespace diskbound {
@@ -47,7 +48,8 @@ template <typename Value>
 Task<Result<Value>> SnapshotTree::EndPass(Pass& pass, Result<Value> result) {
   const bool is_missing =
       HasErrorCode(result, ESTALE) || HasErrorKind(result, ErrorKind::kChecksumMismatch);
-  if (pass.unconfirmed_bodies.empty() && !is_missing && !IsDamage(result)) {
+  if (pass.unconfirmed_bodies.empty() && !pass.has_substituted_times && !is_missing &&
+      !IsDamage(result)) {
     co_return result;
   }
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
@@ -66,15 +68,35 @@ Task<Result<Value>> SnapshotTree::EndPass(Pass& pass, Result<Value> result) {
   co_return result;
 }
 
-Task<Result<Bytes>> SnapshotTree::ReadBody(Pass& pass, RecordAddress address) {
+Task<Result<Bytes>> SnapshotTree::ReadBody(Pass& pass, RecordAddress address,
+                                           bool searches_copies) {
   if (const Bytes* const cached = bodies_.Find(GetKey(pass, address))) {
     co_return *cached;
   }
-  CO_ASSIGN_OR_RETURN(Bytes body, co_await ReadBodyAtEpoch(reader_, address, pass.snapshot.epoch));
-  if (pass.unconfirmed_bodies.size() < kBodyCacheSize) {
-    pass.unconfirmed_bodies.emplace(address, body);
+  Result<Bytes> body = co_await ReadBodyAtEpoch(reader_, address, pass.snapshot.epoch);
+  if (searches_copies && (IsDamage(body) || HasErrorCode(body, ESTALE))) {
+    CO_ASSIGN_OR_RETURN(std::optional<Bytes> copied,
+                        co_await lost_versions_.FindBody(pass.snapshot, address));
+    if (copied) {
+      body = std::move(*copied);
+    }
+  }
+  if (body && pass.unconfirmed_bodies.size() < kBodyCacheSize) {
+    pass.unconfirmed_bodies.emplace(address, *body);
   }
   co_return body;
+}
+
+Result<LeafBucket> SnapshotTree::DecodeLeaf(const Pass& pass, RecordAddress address,
+                                            const Bytes& body) {
+  if (!IsSeal(body)) {
+    return DecodeVersion<LeafBucket>(address, body);
+  }
+  if (pass.is_directory_replaced) {
+    return LeafBucket();
+  }
+  return MakeDamageError(ErrorKind::kCorruption, address.sector,
+                         "the snapshot was taken during a repair of this directory");
 }
 
 Task<Result<Inode>> SnapshotTree::ReadVersion(Pass& pass, InodeId id, bool reads_times) {
@@ -85,9 +107,16 @@ Task<Result<Inode>> SnapshotTree::ReadVersion(Pass& pass, InodeId id, bool reads
   if (!reads_times || !S_ISDIR(inode.mode) || (IsProjectRoot(inode) && id != pass.root)) {
     co_return inode;
   }
-  CO_ASSIGN_OR_RETURN(body, co_await ReadBody(pass, state_address));
-  CO_ASSIGN_OR_RETURN(const DirectoryState state,
-                      DecodeVersion<DirectoryState>(state_address, body));
+  const Result<Bytes> state_body =
+      co_await ReadBody(pass, state_address, /*searches_copies=*/false);
+  if (!IsDamage(state_body) && !HasErrorCode(state_body, ESTALE)) {
+    CO_RETURN_IF_ERROR(state_body);
+  }
+  // As in the live tree, the entries do not depend on the times.
+  const std::optional<DirectoryState> stored =
+      DecodeBody<DirectoryState>(state_body.value_or(Bytes()));
+  pass.has_substituted_times |= !stored;
+  const DirectoryState state = stored.value_or(DirectoryState());
   inode.modification_time = state.modification_time;
   inode.change_time = std::max(inode.change_time, state.change_time);
   co_return inode;
@@ -99,6 +128,7 @@ Task<Status> SnapshotTree::CheckContainsEntries(Pass& pass, InodeId directory) {
   if (!S_ISDIR(inode.mode)) {
     co_return MakeError(ENOTDIR);
   }
+  pass.is_directory_replaced = IsReplacedDirectory(inode);
   co_return IsProjectRoot(inode) && directory != pass.root ? MakeError(EXDEV) : Status();
 }
 
@@ -113,7 +143,7 @@ Task<Result<InodeId>> SnapshotTree::SearchTrie(Pass& pass, InodeId directory,
     address = hash.GetChildAddress(bucket, depth);
     CO_ASSIGN_OR_RETURN(body, co_await ReadBody(pass, address));
   }
-  CO_ASSIGN_OR_RETURN(const LeafBucket leaf, DecodeVersion<LeafBucket>(address, body));
+  CO_ASSIGN_OR_RETURN(const LeafBucket leaf, DecodeLeaf(pass, address, body));
   const auto entry = std::ranges::find(leaf.entries, name, &DirectoryEntry::name);
   if (entry == leaf.entries.end()) {
     co_return MakeError(ENOENT);
@@ -145,7 +175,7 @@ Task<Status> SnapshotTree::SearchSubtrie(Pass& pass, RecordAddress address, size
       return SearchSubtrie(pass, child.first, depth + 1, names, std::move(child.second), found);
     });
   }
-  CO_ASSIGN_OR_RETURN(const LeafBucket leaf, DecodeVersion<LeafBucket>(address, body));
+  CO_ASSIGN_OR_RETURN(const LeafBucket leaf, DecodeLeaf(pass, address, body));
   for (const size_t index : indexes) {
     const auto entry = std::ranges::find(leaf.entries, names[index], &DirectoryEntry::name);
     if (entry != leaf.entries.end()) {
@@ -176,7 +206,7 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadTrie(Pass& pass, Ino
         }
         continue;
       }
-      CO_ASSIGN_OR_RETURN(LeafBucket leaf, DecodeVersion<LeafBucket>(level[index], bodies[index]));
+      CO_ASSIGN_OR_RETURN(LeafBucket leaf, DecodeLeaf(pass, level[index], bodies[index]));
       std::ranges::move(leaf.entries, std::back_inserter(entries));
     }
     level = std::move(children);

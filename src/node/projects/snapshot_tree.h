@@ -5,6 +5,7 @@
 
 #include "format/snapshot_ids.h"
 #include "node/catalog/catalog_store.h"
+#include "node/projects/lost_versions.h"
 
 namespace diskbound {
 
@@ -20,8 +21,12 @@ class SnapshotTree {
     bool is_nested_project = false;
   };
 
-  SnapshotTree(Volume& volume, RecordReader& reader, CatalogReader& catalog)
-      : volume_(volume), reader_(reader), catalog_(catalog) {}
+  SnapshotTree(Volume& volume, RecordReader& reader, CatalogReader& catalog,
+               SessionManager& sessions)
+      : volume_(volume),
+        reader_(reader),
+        catalog_(catalog),
+        lost_versions_(reader, catalog, sessions) {}
 
   // Returns the id of `.snapshots` in the live `directory`, or fails with ENOENT.
   Task<Result<InodeId>> FindSnapshotDirectory(InodeId directory);
@@ -48,6 +53,10 @@ class SnapshotTree {
     // The live id of the project's root.
     InodeId root;
     std::map<RecordAddress, Bytes> unconfirmed_bodies;
+    // A directory's times were missing, which a deletion of the snapshot can also cause.
+    bool has_substituted_times = false;
+    // The directory whose entries the call reads has been rebuilt, so its seals hide no name.
+    bool is_directory_replaced = false;
   };
   // The sector, and the allocation id that a snapshot's inode id would have.
   using RecordKey = std::pair<SectorNumber, uint64_t>;
@@ -62,7 +71,9 @@ class SnapshotTree {
   // Returns `result`, or the error that replaces it.
   template <typename Value>
   Task<Result<Value>> EndPass(Pass& pass, Result<Value> result);
-  Task<Result<Bytes>> ReadBody(Pass& pass, RecordAddress address);
+  // With `searches_copies`, a damaged record does not hide a version that has a copy.
+  Task<Result<Bytes>> ReadBody(Pass& pass, RecordAddress address, bool searches_copies = true);
+  static Result<LeafBucket> DecodeLeaf(const Pass& pass, RecordAddress address, const Bytes& body);
   // These take and return live ids.
   Task<Result<Inode>> ReadVersion(Pass& pass, InodeId id, bool reads_times);
   Task<Status> CheckContainsEntries(Pass& pass, InodeId directory);
@@ -81,6 +92,7 @@ class SnapshotTree {
   Volume& volume_;
   RecordReader& reader_;
   CatalogReader& catalog_;
+  LostVersionFinder lost_versions_;
   BoundedCache<RecordKey, Bytes> bodies_{kBodyCacheSize};
 };
 

@@ -95,7 +95,8 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
     CountBranch("quota.change_dropped");
     co_return Status();
   }
-  if (std::ranges::none_of(catalog->GetProjects(), &ProjectEntry::HasUsage)) {
+  if (!transaction.IsCharged() ||
+      std::ranges::none_of(catalog->GetProjects(), &ProjectEntry::HasUsage)) {
     co_return Status();
   }
   UsageChanges changes = std::move(transaction.GetAllocationLog().moved_usage);

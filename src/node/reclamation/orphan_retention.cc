@@ -96,7 +96,18 @@ Task<Result<bool>> RetentionBatch::LeadsToOlderCopies(BlockNumber block) {
   }
   CO_RETURN_IF_ERROR(source);
   CountBranch("snapshot.copy_source_read");
-  co_return (*source)->tag.copy_block == block;
+  if ((*source)->tag.copy_block == block) {
+    co_return true;
+  }
+  // A copy that was unreadable when the next one was written is the first in that one's list.
+  const Result<std::optional<RecordCopy>> newest =
+      co_await ReadTaggedCopy(runner_.GetVolume(), (*copy)->source, (*source)->tag);
+  if (IsDamage(newest)) {
+    co_return true;
+  }
+  CO_RETURN_IF_ERROR(newest);
+  co_return *newest && !(*newest)->older_copies.empty() &&
+      (*newest)->older_copies.front().copy_block == block;
 }
 
 Task<Status> RetentionBatch::Finish() {

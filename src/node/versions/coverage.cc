@@ -71,12 +71,13 @@ Task<Result<ProjectMembership>> Coverage::ResolveDirectory(InodeId id) {
   co_return co_await resolver->ResolveDirectory(id);
 }
 
-Task<Result<ProjectMembership>> Coverage::ResolveInode(InodeId id, const Inode& inode) {
+Task<Result<ProjectMembership>> Coverage::ResolveInode(InodeId id, const Inode& inode,
+                                                       bool is_in_parent) {
   const std::shared_ptr<ProjectResolver> resolver = resolver_;
   if (!resolver) {
     co_return ProjectMembership{.project = kAllProjects};
   }
-  co_return co_await resolver->ResolveInode(id, inode);
+  co_return co_await resolver->ResolveInode(id, inode, is_in_parent);
 }
 
 Task<Result<std::optional<ProjectId>>> Coverage::FindEnclosingProject(InodeId id) {
@@ -88,9 +89,13 @@ Task<Status> Coverage::PreserveMembership(InodeId id, Inode& inode) {
   if (const std::shared_ptr<ProjectResolver> resolver = resolver_) {
     co_return co_await resolver->PreserveMembership(id, inode);
   }
+  PreserveUnknownMembership(inode);
+  co_return Status();
+}
+
+void Coverage::PreserveUnknownMembership(Inode& inode) const {
   inode.former_project = kAllProjects;
   inode.former_epoch = std::max(inode.former_epoch, epoch_);
-  co_return Status();
 }
 
 Inode Coverage::MakeRetainedGarbage(const ProjectMembership& membership,

@@ -41,9 +41,12 @@ class Coverage {
 
   // As in ProjectResolver.
   Task<Result<ProjectMembership>> ResolveDirectory(InodeId id);
-  Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode);
+  Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode,
+                                               bool is_in_parent = false);
   Task<Result<std::optional<ProjectId>>> FindEnclosingProject(InodeId id);
   Task<Status> PreserveMembership(InodeId id, Inode& inode);
+  // Like PreserveMembership, for an inode whose previous projects are unknown.
+  void PreserveUnknownMembership(Inode& inode) const;
   // Returns a garbage inode for blocks of `membership` that have existed since `birth_epoch`, and
   // that a transaction of this epoch replaces.
   [[nodiscard]] Inode MakeRetainedGarbage(const ProjectMembership& membership,

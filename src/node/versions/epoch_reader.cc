@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "format/deferred_intents.h"
+#include "format/rebuild_marks.h"
 
 namespace diskbound {
 namespace {
@@ -29,25 +30,25 @@ Task<Result<std::optional<Bytes>>> ReadCopiedBody(Volume& volume, const RecordVe
                                                   uint32_t epoch) {
   CO_ASSIGN_OR_RETURN(std::optional<RecordCopy> copy,
                       co_await ReadTaggedCopy(volume, version.address, version.tag));
-  if (copy && copy->birth_epoch > epoch) {
+  while (copy && copy->birth_epoch > epoch) {
     CountBranch("snapshot.older_copy_read");
     const auto older = std::ranges::upper_bound(copy->older_copies, epoch, {}, &VersionTag::epoch);
-    if (older == copy->older_copies.end()) {
+    if (older == copy->older_copies.end() || older->epoch >= copy->death_epoch) {
       co_return std::nullopt;
     }
     CO_ASSIGN_OR_RETURN(copy, co_await ReadTaggedCopy(volume, version.address, *older));
   }
-  co_return copy && copy->birth_epoch <= epoch ? std::optional(std::move(copy->body))
-                                               : std::nullopt;
+  co_return copy ? std::optional(std::move(copy->body)) : std::nullopt;
 }
 
-// Returns what the snapshot of `epoch` shows of `body`.
+}  // namespace
+
 Task<Result<Bytes>> GetSnapshotBody(RecordReader& reader, Bytes body, uint32_t epoch) {
   if (const std::optional<Inode> inode = DecodeBody<Inode>(body)) {
     co_return EncodeBody(GetSnapshotFields(*inode));
   }
   // A merge or an rmdir has removed a leaf without entries.
-  if (HasType<Tombstone>(body)) {
+  if (HasType<Tombstone>(body) && !IsSeal(body)) {
     co_return EncodeBody(LeafBucket());
   }
   std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(body);
@@ -70,8 +71,6 @@ Task<Result<Bytes>> GetSnapshotBody(RecordReader& reader, Bytes body, uint32_t e
   }
   co_return EncodeBody(*leaf);
 }
-
-}  // namespace
 
 Task<Result<std::optional<RecordCopy>>> ReadCopyBlock(Volume& volume, BlockNumber block) {
   // Enough for a tile's inode or a leaf with dozens of older copies.

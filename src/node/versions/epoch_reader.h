@@ -11,11 +11,14 @@ namespace diskbound {
 // writes nothing. Once the snapshot is being deleted the result is arbitrary, so it holds, and may
 // be cached, only if the catalog still shows the snapshot as complete afterwards.
 //
-// A bucket is a LeafBucket without deferred intents, or an InteriorBucket. An inode has at least
-// one link, and neither a writer, locks nor a deferred intent.
+// A bucket is a LeafBucket without deferred intents, an InteriorBucket or a Seal. An inode has at
+// least one link, and neither a writer, locks nor a deferred intent.
 //
 // Fails with ESTALE if the record or its copy is gone, which is damage unless the snapshot is too.
 Task<Result<Bytes>> ReadBodyAtEpoch(RecordReader& reader, RecordAddress address, uint32_t epoch);
+
+// Returns what the snapshot of `epoch` shows of `body`, which is its version of a record.
+Task<Result<Bytes>> GetSnapshotBody(RecordReader& reader, Bytes body, uint32_t epoch);
 
 // Reads the copy in `block`. Returns nothing if the block holds none.
 Task<Result<std::optional<RecordCopy>>> ReadCopyBlock(Volume& volume, BlockNumber block);

@@ -262,7 +262,13 @@ Result<std::unique_ptr<ChangeSet>> CompareSnapshots(const SnapshotSource* old_sn
         std::unique_ptr<ChangeSet> changes,
         ChangeSet::Create(old_snapshot != nullptr ? std::optional(old_snapshot->GetEpoch())
                                                   : std::nullopt));
-    RETURN_IF_ERROR(TreeComparison(old_snapshot, new_snapshot, hints, *changes).Run(callbacks));
+    const Status status =
+        TreeComparison(old_snapshot, new_snapshot, hints, *changes).Run(callbacks);
+    if (old_snapshot != nullptr && HasErrorCode(status, EIO)) {
+      return MakeError(EIO, "{}; if the older snapshot is damaged, continue with a full backup",
+                       status.error().ToString());
+    }
+    RETURN_IF_ERROR(status);
     return changes;
   };
   if (old_snapshot == nullptr) {

@@ -18,14 +18,20 @@ inline constexpr size_t kInodeConcurrency = 2048;
 
 // A repair applies only the earliest stage that a pass has found, because the findings of the
 // later stages may be consequences. In particular, no block is freed while anything is detached.
-enum class RepairStage : uint8_t { kFixedRecords, kStructure, kSalvage, kAccounting };
+enum class RepairStage : uint8_t {
+  kFixedRecords,
+  kRetentionLists,
+  kStructure,
+  kSalvage,
+  kAccounting
+};
 
 // The change of one record. `edit` gets the record's value, or an empty body if it is damaged.
 struct RecordFix {
   RepairStage stage;
   RecordAddress address;
   std::function<void(Bytes& body)> edit;
-  // Without it, the record keeps its tag.
+  // Without it, snapshots go on showing the previous value.
   std::optional<VersionTag> tag{};
 };
 
@@ -139,6 +145,7 @@ struct Analysis {
   std::map<InodeId, ProjectEntry> projects;
   std::vector<SnapshotEntry> snapshots;
   std::vector<UsageBlockEntry> usage_blocks;
+  std::vector<std::pair<CatalogPagePointer, CatalogPage>> catalog_pages;
   // From the tree.
   std::map<ProjectId, Usage> project_usage;
   std::map<InodeId, std::string> project_paths;
@@ -164,6 +171,12 @@ struct Analysis {
   // The plan for a repair.
   std::vector<RecordFix> fixes;
   std::map<BlockNumber, LostInode> lost_inodes;
+  std::vector<ProjectId> projects_without_root;
+  // The intact copies of records, and the allocated blocks without an owner if there are snapshots.
+  BlockSet copy_blocks{volume};
+  BlockSet leaked_blocks{volume};
+  // Deleted files that a snapshot may need, and that are too damaged for a retention list.
+  std::map<BlockNumber, Inode> unlistable_orphans;
   // By the block of the old directory.
   std::map<BlockNumber, std::vector<SuccessorLeaf>> successor_leaves;
   std::vector<uint64_t> inconsistent_regions;

@@ -83,6 +83,16 @@ uint64_t BlockSet::FindEndOfMembers(uint64_t first, uint64_t end) const {
   return std::max(first, end);
 }
 
+std::vector<BlockRun> BlockSet::ListRuns(uint64_t end) const {
+  std::vector<BlockRun> runs;
+  while ((end = FindEndOfMembers(0, end)) > 0) {
+    --end;
+    std::ranges::copy(ConvertToRuns(GetMask(end), first_block_ + end * kBlocksPerGroup),
+                      std::back_inserter(runs));
+  }
+  return runs;
+}
+
 bool BlockSet::MarkVisited(BlockNumber block) {
   const uint64_t offset = block - first_block_;
   const uint64_t bit = uint64_t{1} << (offset % kWordSize);

@@ -22,6 +22,9 @@ class BlockSet {
   // Returns one more than the highest group in [first, end) that has members, or `first` if none.
   [[nodiscard]] uint64_t FindEndOfMembers(uint64_t first, uint64_t end) const;
 
+  // Returns the members of the groups before `end`. No run spans two groups.
+  [[nodiscard]] std::vector<BlockRun> ListRuns(uint64_t end) const;
+
   // A second, independent set. Returns false if `block` was in it.
   bool MarkVisited(BlockNumber block);
   // No other call may be running.

@@ -41,6 +41,7 @@ Task<Status> CheckCatalog(Analysis& analysis) {
     CO_ASSIGN_OR_RETURN(const auto page, co_await CheckCatalogPage(analysis, pointer));
     if (page) {
       intact.pages.push_back(pointer);
+      analysis.catalog_pages.emplace_back(pointer, *page);
       for (const ProjectEntry& project : page->projects) {
         analysis.projects.emplace(project.root, project);
       }
@@ -66,6 +67,17 @@ void CheckProjectRoot(Analysis& analysis, const PathNode& file, const Inode& ino
                                 inode.project, expected));
     analysis.AddFix(EditRecord<Inode>(RepairStage::kAccounting, file.id.GetAddress(),
                                       [expected](Inode& value) { value.project = expected; }));
+  }
+}
+
+void CheckProjectsHaveRoots(Analysis& analysis) {
+  for (const auto& [root, project] : analysis.projects) {
+    if (!analysis.project_paths.contains(root)) {
+      analysis.Report(ProblemType::kDanglingEntry, root.block,
+                      fmt::format("inode {}, the root of project {} from {:?}, is free or damaged",
+                                  root.block, project.id, project.path_hint));
+      analysis.projects_without_root.push_back(project.id);
+    }
   }
 }
 

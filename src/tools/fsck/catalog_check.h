@@ -12,4 +12,7 @@ Task<Status> CheckCatalog(Analysis& analysis);
 // Checks that the directory `file` is the root of a project if and only if the catalog says so.
 void CheckProjectRoot(Analysis& analysis, const PathNode& file, const Inode& inode);
 
+// Must follow the last CheckProjectRoot.
+void CheckProjectsHaveRoots(Analysis& analysis);
+
 }  // namespace diskbound

@@ -5,7 +5,8 @@
 
 namespace diskbound {
 
-// An inode is in memory only while its two counts differ.
+// Also compares the fields that name the entries of a file with several links. An inode is in
+// memory only while it differs from its entries.
 class LinkCountCheck {
  public:
   explicit LinkCountCheck(Analysis& analysis) : analysis_(analysis) {}
@@ -18,10 +19,20 @@ class LinkCountCheck {
   void ReportMismatches();
 
  private:
+  // The XOR of an inode's fields and those of its entries, which is zero if they agree.
+  struct EntryFields {
+    bool operator==(const EntryFields&) const = default;
+
+    InodeId parent;
+    uint32_t stem_hash = 0;
+    uint32_t name_hash = 0;
+  };
   struct LinkCount {
     std::unique_ptr<PathNode> file;
     uint32_t recorded = 0;
     uint64_t found = 0;
+    // Nothing without `identifies_entry`, and for a file that no entry has led to.
+    std::optional<EntryFields> difference;
   };
 
   // `previous_count` is the number of links seen so far if the inode is not in `link_counts_`.

@@ -4,6 +4,7 @@
 #include "format/tree_removal.h"
 #include "format/version_records.h"
 #include "tools/fsck/file_check.h"
+#include "tools/fsck/snapshot_reader.h"
 #include "tools/fsck/validity.h"
 
 namespace diskbound {
@@ -31,10 +32,12 @@ Task<Status> CheckOrphan(Analysis& analysis, const OrphanListing& listing) {
     reason = "is listed twice or has an entry";
   }
   if (reason.empty() && inode->is_copy) {
-    Bytes sectors(kBlockSize - kSectorSize);
-    CO_RETURN_IF_ERROR(
-        co_await analysis.reader.ReadMetadata(GetFirstSector(listing.block) + 1, sectors));
-    if (!DecodeCopy(sectors, analysis.superblock.volume_key)) {
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<RecordCopy> copy,
+        co_await ReadRecordCopy(analysis.superblock, analysis.reader, listing.block));
+    if (copy && analysis.plans_repair) {
+      analysis.copy_blocks.Insert(listing.block);
+    } else if (!copy) {
       reason = "is a damaged copy of a record, so reads of that record in snapshots fail";
       analysis.suspects.relisted_orphans.insert(file.id);
     }

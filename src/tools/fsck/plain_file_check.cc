@@ -5,6 +5,7 @@
 #include "base/concurrency.h"
 #include "format/usage_records.h"
 #include "tools/fsck/file_check.h"
+#include "tools/fsck/parent_check.h"
 #include "tools/fsck/usage_check.h"
 
 namespace diskbound {
@@ -20,6 +21,7 @@ Task<Status> CheckPlainFile(Analysis& analysis, PlainFile& plain, const RecordVa
   const PathNode file(plain.directory, plain.entry.name, id);
   const uint64_t problem_count = analysis.report.problem_count;
   analysis.report.used_block_count += analysis.MarkRecordBlock(file, id.block);
+  CheckParent(analysis, file, *inode, plain.directory->id);
   CO_ASSIGN_OR_RETURN(const FileSummary summary,
                       co_await CheckFileContents(analysis, file, *inode, /*is_orphan=*/false));
   analysis.report.used_block_count += summary.block_count;

@@ -10,7 +10,7 @@ namespace {
 
 // Only a seal shows that the block in the successor's name still holds the old directory. Each
 // entry returns before it is removed, and after an interruption in between it is in both.
-Task<Status> RollBackRebuild(Analysis& analysis, RepairWriter& writer, InodeId old_directory,
+Task<Status> RollBackRebuild(Analysis& analysis, VersionWriter& writer, InodeId old_directory,
                              const std::vector<SuccessorLeaf>& sources) {
   std::map<RecordAddress, LeafBucket> restored_leaves;
   std::map<RecordAddress, LeafBucket> reduced_leaves;
@@ -47,7 +47,7 @@ Task<Status> RollBackRebuild(Analysis& analysis, RepairWriter& writer, InodeId o
   }
   for (const auto* const leaves : {&restored_leaves, &reduced_leaves}) {
     for (const auto& [address, leaf] : *leaves) {
-      CO_RETURN_IF_ERROR(co_await writer.WriteRecord(address, leaf));
+      CO_RETURN_IF_ERROR(co_await writer.ReplaceValue(address, leaf));
     }
   }
   co_return Status();
@@ -68,7 +68,7 @@ void CollectSuccessorLeaf(Analysis& analysis, const PathNode& directory, RecordA
   }
 }
 
-Task<Status> RollBackRebuilds(Analysis& analysis, RepairWriter& writer) {
+Task<Status> RollBackRebuilds(Analysis& analysis, VersionWriter& writer) {
   for (const auto& [block, leaves] : analysis.successor_leaves) {
     // The old directory's inode may be its damaged record.
     CO_ASSIGN_OR_RETURN(

@@ -1,7 +1,7 @@
 // Undoes the interrupted rebuilds of an online repair (node/operations/directory_repair.cc).
 #pragma once
 
-#include "tools/fsck/repair_writer.h"
+#include "tools/fsck/version_writer.h"
 
 namespace diskbound {
 
@@ -10,6 +10,6 @@ void CollectSuccessorLeaf(Analysis& analysis, const PathNode& directory, RecordA
 
 // Moves the entries of `analysis.successor_leaves` back to the seals that they came from. Call it
 // before any fix of a directory, which would turn the seals into empty leaves.
-Task<Status> RollBackRebuilds(Analysis& analysis, RepairWriter& writer);
+Task<Status> RollBackRebuilds(Analysis& analysis, VersionWriter& writer);
 
 }  // namespace diskbound

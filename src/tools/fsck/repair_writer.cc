@@ -54,49 +54,8 @@ Task<Status> RepairWriter::WriteBlocks(BlockNumber block, std::span<const uint8_
   });
 }
 
-Task<Status> RepairWriter::ApplyFix(VolumeReader& reader, const RecordFix& fix) {
-  CO_ASSIGN_OR_RETURN(RecordValue value, co_await reader.ReadCopy(fix.address.sector));
-  if (value.allocation_id != fix.address.allocation_id) {
-    value = {};
-  }
-  Bytes body = value.body;
-  fix.edit(body);
-  const VersionTag tag = fix.tag.value_or(value.tag);
-  if (body == value.body && tag == value.tag) {
-    co_return Status();
-  }
-  if (std::optional<Inode> inode = DecodeBody<Inode>(body);
-      inode && epoch_ > 0 && inode->link_count > 0 && !fix.tag) {
-    AddToAllProjects(*inode);
-    body = EncodeBody(*inode);
-  }
-  co_return co_await WriteBody(fix.address, std::move(body), tag);
-}
-
-Task<Status> RepairWriter::RecordMovedInode(VolumeReader& reader, InodeId id) {
-  if (epoch_ == 0) {
-    co_return Status();
-  }
-  const RecordFix fix = EditRecord<Inode>(RepairStage::kSalvage, id.GetAddress(),
-                                          [this](Inode& inode) { AddToAllProjects(inode); });
-  co_return co_await ApplyFix(reader, fix);
-}
-
-void RepairWriter::AddToAllProjects(Inode& inode) const {
-  inode.former_project = kAllProjects;
-  inode.former_epoch = epoch_;
-  inode.identifies_entry = false;
-}
-
-Task<Status> RepairWriter::WriteBody(RecordAddress address, Bytes body,
-                                     std::optional<VersionTag> tag) {
-  if (!tag && epoch_ > 0) {
-    VolumeReader reader(volume_, VolumeReader::Mode::kRepair);
-    CO_ASSIGN_OR_RETURN(const RecordValue value, co_await reader.ReadRecord(address.sector));
-    tag = value.allocation_id == address.allocation_id ? value.tag : VersionTag();
-  }
-  CO_RETURN_IF_ERROR(co_await WriteSector(
-      address.sector, volume_.EncodeImage(address, body, tag.value_or(VersionTag()))));
+Task<Status> RepairWriter::WriteBody(RecordAddress address, Bytes body, VersionTag tag) {
+  CO_RETURN_IF_ERROR(co_await WriteSector(address.sector, volume_.EncodeImage(address, body, tag)));
   if (const std::optional<RecordAddress> mirror = FindMirror(volume_.superblock, address)) {
     co_return co_await WriteBody(*mirror, std::move(body), tag);
   }

@@ -18,34 +18,26 @@ class RepairWriter {
   // Raises the fields of the volume record to at least these values.
   Task<Status> RaiseVolumeRecord(Incarnation next_incarnation, uint64_t group_count);
 
-  // Call with Analysis::epoch before the writes of a pass.
-  void SetEpoch(uint32_t epoch) { epoch_ = epoch; }
-
   Task<Status> WriteSector(SectorNumber sector, Sector bytes);
   Task<Status> WriteBlocks(BlockNumber block, std::span<const uint8_t> bytes);
+  // Both also write the record's mirror, if it has one. VersionWriter changes the records that
+  // snapshots may show.
+  Task<Status> WriteBody(RecordAddress address, Bytes body, VersionTag tag);
   template <typename Body>
   Task<Status> WriteRecord(RecordAddress address, const Body& body) {
-    return WriteBody(address, EncodeBody(body), std::nullopt);
+    return WriteBody(address, EncodeBody(body), {});
   }
-  Task<Status> ApplyFix(VolumeReader& reader, const RecordFix& fix);
-  // Keeps the inode `id`, which gets an entry in another directory, in the snapshots that have it.
-  Task<Status> RecordMovedInode(VolumeReader& reader, InodeId id);
 
   [[nodiscard]] uint64_t GetWrittenSectorCount() const { return written_sector_count_; }
 
  private:
   Task<Status> RenewLockIfDue();
-  // A repair can move an inode to another project, whatever snapshots contain it.
-  void AddToAllProjects(Inode& inode) const;
-  // Also writes the record's mirror, if it has one. Without `tag`, the record keeps its tag.
-  Task<Status> WriteBody(RecordAddress address, Bytes body, std::optional<VersionTag> tag);
 
   const AdminVolume& volume_;
   MaintenanceLock& lock_;
   Semaphore lock_mutex_;
   Instant next_renewal_time_ = Instant::min();
   uint64_t written_sector_count_ = 0;
-  uint32_t epoch_ = 0;
 };
 
 }  // namespace diskbound

@@ -8,18 +8,22 @@
 #include "format/lost_and_found.h"
 #include "format/name_hash.h"
 #include "tools/admin/mkfs.h"
+#include "tools/fsck/catalog_repair.h"
 #include "tools/fsck/name_lookup.h"
+#include "tools/fsck/parent_check.h"
 
 namespace diskbound {
 namespace {
 
 class Salvage {
  public:
-  Salvage(Analysis& analysis, RepairWriter& writer)
+  Salvage(Analysis& analysis, RepairWriter& writer, VersionWriter& versions)
       : analysis_(analysis),
         reader_(analysis.reader),
         superblock_(analysis.superblock),
-        writer_(writer) {}
+        writer_(writer),
+        versions_(versions),
+        space_(versions.GetSpace()) {}
 
   Task<Status> Run(RepairReport& report) {
     CO_ASSIGN_OR_RETURN(const DirectoryEntry directory, co_await OpenLostAndFound());
@@ -28,59 +32,71 @@ class Salvage {
         CO_RETURN_IF_ERROR(co_await RebuildTree(lost.id));
         analysis_.suspects.damaged_files.erase(lost.id);
       }
-      CO_RETURN_IF_ERROR(co_await writer_.RecordMovedInode(reader_, lost.id));
-      CO_ASSIGN_OR_RETURN(const std::string name, co_await AddEntry(directory.inode, lost));
-      if (report.salvaged_inode_count++ < analysis_.options.max_listed_problem_count) {
-        report.salvaged_paths.push_back(fmt::format("/{}/{}", directory.name, name));
-      }
+      CO_RETURN_IF_ERROR(co_await AddEntry(directory, lost, report));
+    }
+    for (const ProjectId project : analysis_.projects_without_root) {
+      CO_ASSIGN_OR_RETURN(const InodeId root, co_await CreateDirectory(directory.inode, project));
+      analysis_.suspects.former_names[root] = fmt::format("project-{}", project);
+      CO_RETURN_IF_ERROR(co_await AddEntry(directory, {root, DT_DIR}, report));
+      CO_RETURN_IF_ERROR(co_await EditProjects(analysis_, writer_, [=](ProjectEntry& entry) {
+        entry.root = entry.id == project ? root : entry.root;
+      }));
     }
     co_return Status();
   }
 
  private:
-  Result<BlockRun> Allocate(uint16_t max_count) {
-    std::vector<BlockRun>& runs = analysis_.free_runs;
-    if (runs.empty()) {
-      return MakeError(ENOSPC);
+  // No snapshot has the new records, and those of `project` fail to read them.
+  Task<Result<InodeId>> CreateDirectory(InodeId parent, ProjectId project) {
+    CO_ASSIGN_OR_RETURN(const InodeId id, space_.AllocateRecordBlock());
+    const Bytes images = EncodeEmptyDirectory(analysis_.volume, id, parent, S_IRWXU);
+    CO_RETURN_IF_ERROR(co_await writer_.WriteBlocks(id.block, images));
+    for (size_t index = 0; index < kDirectoryRecordCount && analysis_.epoch > 0; ++index) {
+      Bytes body =
+          analysis_.volume.DecodeImage(id.GetAddress(index), GetSector(images, index)).value().body;
+      if (std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+        inode->birth_epoch = analysis_.epoch;
+        inode->project = project;
+        body = EncodeBody(*inode);
+      }
+      CO_RETURN_IF_ERROR(co_await writer_.WriteBody(id.GetAddress(index), std::move(body),
+                                                    {.epoch = analysis_.epoch}));
     }
-    const uint16_t count = std::min(max_count, runs.back().count);
-    runs.back().count -= count;
-    const BlockRun run = {runs.back().GetEnd(), count};
-    if (runs.back().count == 0) {
-      runs.pop_back();
-    }
-    return run;
+    co_return id;
   }
 
-  Result<BlockPointer> AllocateRecordBlock() {
-    ASSIGN_OR_RETURN(const BlockRun run, Allocate(1));
-    return BlockPointer{run.block, analysis_.volume.runtime.GenerateRandom() | 1};
+  // `is_new` says that the bucket at `address` has no value yet.
+  template <typename Bucket>
+  Task<Status> WriteBucket(RecordAddress address, Bucket bucket, bool is_new) {
+    if (is_new) {
+      co_return co_await writer_.WriteBody(address, EncodeBody(bucket), {.epoch = analysis_.epoch});
+    }
+    co_return co_await versions_.ReplaceValue(address, bucket);
   }
 
   // Splits the leaf if need be. The write to `leaf.address` comes last.
-  Task<Status> WriteLeaf(LocatedLeaf leaf) {
+  Task<Status> WriteLeaf(LocatedLeaf leaf, bool is_new = false) {
     if (EncodeBody(leaf.bucket).size() <= LeafBucket::kMaxTaggedBodySize) {
-      co_return co_await writer_.WriteRecord(leaf.address, leaf.bucket);
+      co_return co_await WriteBucket(leaf.address, leaf.bucket, is_new);
     }
     if (leaf.depth == kMaxTrieDepth) {
       co_return MakeError(ENOSPC);
     }
-    CO_ASSIGN_OR_RETURN(const BlockPointer block, AllocateRecordBlock());
+    CO_ASSIGN_OR_RETURN(const BlockPointer block, space_.AllocateRecordBlock());
     // Format 1 has no bucket that hashes stems.
     const HashInput input = superblock_.format_version == 1
                                 ? HashInput::kName
                                 : ChooseHashInput(leaf.bucket.entries, leaf.depth);
     std::array<LeafBucket, kSectorsPerBlock> children;
-    std::ranges::copy(leaf.bucket.removed_entries, std::back_inserter(leaf.bucket.entries));
     for (const DirectoryEntry& entry : leaf.bucket.entries) {
       children[NameHash(entry.name, superblock_.volume_key).GetChildIndex(input, leaf.depth)]
           .entries.push_back(entry);
     }
     for (size_t index = 0; index < children.size(); ++index) {
-      CO_RETURN_IF_ERROR(
-          co_await WriteLeaf({block.GetAddress(index), leaf.depth + 1, children[index]}));
+      CO_RETURN_IF_ERROR(co_await WriteLeaf(
+          {block.GetAddress(index), leaf.depth + 1, children[index]}, /*is_new=*/true));
     }
-    co_return co_await writer_.WriteRecord(leaf.address, InteriorBucket{block, input});
+    co_return co_await WriteBucket(leaf.address, InteriorBucket{block, input}, is_new);
   }
 
   static std::string AddSuffix(const std::string& name, uint64_t attempt) {
@@ -99,9 +115,7 @@ class Salvage {
         }
         continue;
       }
-      CO_ASSIGN_OR_RETURN(const InodeId id, AllocateRecordBlock());
-      CO_RETURN_IF_ERROR(co_await writer_.WriteBlocks(
-          id.block, EncodeEmptyDirectory(analysis_.volume, id, root, S_IRWXU)));
+      CO_ASSIGN_OR_RETURN(const InodeId id, co_await CreateDirectory(root, kVolumeProject));
       const DirectoryEntry entry = {name, id, DT_DIR};
       leaf.bucket.entries.push_back(entry);
       CO_RETURN_IF_ERROR(co_await WriteLeaf(std::move(leaf)));
@@ -109,8 +123,8 @@ class Salvage {
     }
   }
 
-  // Returns the name: the inode number and, if it is known, the former name.
-  Task<Result<std::string>> AddEntry(InodeId directory, LostInode lost) {
+  // The name is the inode number and, if it is known, the former name.
+  Task<Status> AddEntry(const DirectoryEntry& directory, LostInode lost, RepairReport& report) {
     constexpr size_t kMaxFormerNameSize = 200;
     std::string base = fmt::to_string(lost.id.block);
     const auto& names = analysis_.suspects.former_names;
@@ -120,29 +134,18 @@ class Salvage {
     }
     for (uint64_t attempt = 0;; ++attempt) {
       const std::string name = AddSuffix(base, attempt);
-      CO_ASSIGN_OR_RETURN(LocatedLeaf leaf, co_await LocateLeaf(analysis_, directory, name));
+      CO_ASSIGN_OR_RETURN(LocatedLeaf leaf, co_await LocateLeaf(analysis_, directory.inode, name));
       if (leaf.FindEntry(name) == nullptr) {
+        const RecordFix fix = MakeParentFix(analysis_, lost.id, directory.inode, name);
+        CO_RETURN_IF_ERROR(co_await versions_.ApplyFix(fix));
         leaf.bucket.entries.push_back({name, lost.id, lost.type});
         CO_RETURN_IF_ERROR(co_await WriteLeaf(std::move(leaf)));
-        co_return name;
+        if (report.salvaged_inode_count++ < analysis_.options.max_listed_problem_count) {
+          report.salvaged_paths.push_back(fmt::format("/{}/{}", directory.name, name));
+        }
+        co_return Status();
       }
     }
-  }
-
-  // Writes `bytes` to new blocks, and appends entries like `pattern` for them to `extents`.
-  Task<Status> WriteExtents(std::span<const uint8_t> bytes, Extent pattern,
-                            std::vector<Extent>& extents) {
-    while (!bytes.empty()) {
-      CO_ASSIGN_OR_RETURN(const BlockRun run, Allocate(bytes.size() / kBlockSize));
-      const auto part = bytes.first(run.count * kBlockSize);
-      CO_RETURN_IF_ERROR(co_await writer_.WriteBlocks(run.block, part));
-      extents.push_back({pattern.file_block, run.block, static_cast<uint8_t>(run.count),
-                         pattern.height, pattern.birth_epoch,
-                         ComputeChecksum(part, superblock_.volume_key)});
-      pattern.file_block += run.count;
-      bytes = bytes.subspan(part.size());
-    }
-    co_return Status();
   }
 
   // Returns the data extents that are still readable, in order and without overlaps. Those that may
@@ -181,7 +184,7 @@ class Salvage {
         data.push_back(extent);
       } else {
         CO_ASSIGN_OR_RETURN(const auto bytes, co_await reader_.ReadExtent(extent));
-        CO_RETURN_IF_ERROR(co_await WriteExtents(bytes.value_or(Bytes()), extent, data));
+        CO_RETURN_IF_ERROR(co_await space_.WriteExtents(bytes.value_or(Bytes()), extent, data));
       }
     }
     std::ranges::sort(data, {}, &Extent::file_block);
@@ -223,30 +226,23 @@ class Salvage {
     for (const Extent& extent : inode->extents) {
       inode->block_count += extent.block_count;
     }
-    for (uint8_t height = 1; inode->extents.size() > Inode::kMaxExtentCount; ++height) {
-      const std::vector<Extent> lower = std::exchange(inode->extents, {});
-      for (std::span rest = lower; !rest.empty();) {
-        const auto entries =
-            rest.first(std::min<size_t>(rest.size(), superblock_.extent_node_capacity));
-        CO_RETURN_IF_ERROR(co_await WriteExtents(
-            *EncodeBlock(ExtentNode{{entries.begin(), entries.end()}}),
-            {.file_block = entries.front().file_block, .height = height}, inode->extents));
-        rest = rest.subspan(entries.size());
-      }
-    }
-    co_return co_await writer_.WriteRecord(id.GetAddress(), *inode);
+    CO_ASSIGN_OR_RETURN(inode->extents, co_await space_.WriteExtentTree(std::move(inode->extents)));
+    co_return co_await versions_.ReplaceValue(id.GetAddress(), *inode);
   }
 
   Analysis& analysis_;
   VolumeReader& reader_;
   const Superblock& superblock_;
   RepairWriter& writer_;
+  VersionWriter& versions_;
+  RepairSpace& space_;
 };
 
 }  // namespace
 
-Task<Status> SalvageLostInodes(Analysis& analysis, RepairWriter& writer, RepairReport& report) {
-  Salvage salvage(analysis, writer);
+Task<Status> SalvageLostInodes(Analysis& analysis, RepairWriter& writer, VersionWriter& versions,
+                               RepairReport& report) {
+  Salvage salvage(analysis, writer, versions);
   co_return co_await salvage.Run(report);
 }
 

@@ -3,11 +3,14 @@
 
 #include "tools/fsck/repair.h"
 #include "tools/fsck/repair_writer.h"
+#include "tools/fsck/version_writer.h"
 
 namespace diskbound {
 
 // The directories must be intact. Takes blocks from `analysis.free_runs`, and fails with ENOSPC if
-// they run out. It leaves bitmaps, usage, link counts and parents to the next pass.
-Task<Status> SalvageLostInodes(Analysis& analysis, RepairWriter& writer, RepairReport& report);
+// they run out. It leaves bitmaps, usage and link counts to the next pass. A project that has lost
+// its root gets an empty one there.
+Task<Status> SalvageLostInodes(Analysis& analysis, RepairWriter& writer, VersionWriter& versions,
+                               RepairReport& report);
 
 }  // namespace diskbound

@@ -7,7 +7,7 @@
 namespace diskbound {
 namespace {
 
-constexpr RepairStage kListStage = RepairStage::kStructure;
+constexpr RepairStage kListStage = RepairStage::kRetentionLists;
 
 // A repair ends a list before its first bad node. The next pass lists the orphans behind that
 // again.
@@ -144,6 +144,12 @@ const SnapshotEntry* FindRetainingSnapshot(const Analysis& analysis, const Inode
   return newest;
 }
 
+bool IsCoveredInterval(const Analysis& analysis, uint32_t birth_epoch, uint32_t death_epoch) {
+  const Inode version = {
+      .birth_epoch = birth_epoch, .former_project = kAllProjects, .former_epoch = death_epoch};
+  return FindRetainingSnapshot(analysis, version) != nullptr;
+}
+
 void RetainLeakedOrphan(Analysis& analysis, InodeId id, const Inode& orphan) {
   const SnapshotEntry* const snapshot = FindRetainingSnapshot(analysis, orphan);
   // An attempt that never committed can leave a garbage inode for blocks that a file still owns.
@@ -151,8 +157,13 @@ void RetainLeakedOrphan(Analysis& analysis, InodeId id, const Inode& orphan) {
     return !analysis.reader.IsInBounds(extent) ||
            analysis.owned_blocks.ContainsAny(extent.block, extent.block_count);
   });
-  if (snapshot == nullptr || has_owned_blocks || !orphan.reclaim_cursor.empty() ||
-      analysis.suspects.relisted_orphans.contains(id)) {
+  if (snapshot == nullptr || !orphan.reclaim_cursor.empty()) {
+    return;
+  }
+  if (has_owned_blocks || analysis.suspects.relisted_orphans.contains(id)) {
+    if (orphan.mode != 0) {
+      analysis.unlistable_orphans[id.block] = orphan;
+    }
     return;
   }
   const auto next_block = std::make_shared<BlockNumber>();

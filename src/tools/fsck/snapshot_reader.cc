@@ -2,9 +2,29 @@
 
 #include <algorithm>
 
+#include "format/rebuild_marks.h"
 #include "format/version_records.h"
 
 namespace diskbound {
+
+Task<Result<std::optional<RecordCopy>>> ReadRecordCopy(const Superblock& superblock,
+                                                       VolumeReader& reader, BlockNumber block) {
+  if (!reader.IsAllocatable(block)) {
+    co_return std::nullopt;
+  }
+  Bytes sectors(kBlockSize - kSectorSize);
+  CO_RETURN_IF_ERROR(co_await reader.ReadMetadata(GetFirstSector(block) + 1, sectors));
+  co_return DecodeCopy(sectors, superblock.volume_key);
+}
+
+Task<Result<std::optional<RecordCopy>>> ReadRecordCopy(const Superblock& superblock,
+                                                       VolumeReader& reader, RecordAddress source,
+                                                       VersionTag tag) {
+  CO_ASSIGN_OR_RETURN(std::optional<RecordCopy> copy,
+                      co_await ReadRecordCopy(superblock, reader, tag.copy_block));
+  co_return copy && copy->source == source && copy->death_epoch == tag.epoch ? std::move(copy)
+                                                                             : std::nullopt;
+}
 
 Task<Status> SnapshotReader::RefreshCatalog() {
   const RecordAddress address = GetCatalogAddress(superblock_);
@@ -54,12 +74,11 @@ Task<Result<bool>> SnapshotReader::IsStillComplete(const ReadableSnapshot& snaps
 
 Task<Result<Bytes>> SnapshotReader::ReadCopiedBody(RecordAddress address, VersionTag tag,
                                                    uint32_t epoch) {
-  Bytes sectors(kBlockSize - kSectorSize);
-  // The latest copy lists all older ones.
-  for (int depth = 0; depth < 2 && reader_.IsAllocatable(tag.copy_block); ++depth) {
-    CO_RETURN_IF_ERROR(co_await reader_.ReadMetadata(GetFirstSector(tag.copy_block) + 1, sectors));
-    std::optional<RecordCopy> copy = DecodeCopy(sectors, superblock_.volume_key);
-    if (!copy || copy->source != address || copy->death_epoch != tag.epoch) {
+  for (uint32_t later_epoch = UINT32_MAX; tag.epoch < later_epoch;) {
+    later_epoch = tag.epoch;
+    CO_ASSIGN_OR_RETURN(std::optional<RecordCopy> copy,
+                        co_await ReadRecordCopy(superblock_, reader_, address, tag));
+    if (!copy) {
       break;
     }
     if (copy->birth_epoch <= epoch) {
@@ -75,7 +94,7 @@ Task<Result<Bytes>> SnapshotReader::GetSnapshotBody(Bytes body, uint32_t epoch) 
   if (const std::optional<Inode> inode = DecodeBody<Inode>(body)) {
     co_return EncodeBody(GetSnapshotFields(*inode));
   }
-  if (HasType<Tombstone>(body)) {
+  if (HasType<Tombstone>(body) && !IsSeal(body)) {
     co_return EncodeBody(LeafBucket());
   }
   std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(body);

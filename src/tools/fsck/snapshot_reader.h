@@ -2,6 +2,7 @@
 #pragma once
 
 #include "format/catalog_records.h"
+#include "format/version_records.h"
 #include "tools/fsck/volume_reader.h"
 
 namespace diskbound {
@@ -10,6 +11,14 @@ struct ReadableSnapshot {
   SnapshotEntry entry;
   InodeId root;
 };
+
+// Returns the copy in `block`, or nothing if it holds none.
+Task<Result<std::optional<RecordCopy>>> ReadRecordCopy(const Superblock& superblock,
+                                                       VolumeReader& reader, BlockNumber block);
+// Likewise for the copy to which `tag` of the record at `source` points.
+Task<Result<std::optional<RecordCopy>>> ReadRecordCopy(const Superblock& superblock,
+                                                       VolumeReader& reader, RecordAddress source,
+                                                       VersionTag tag);
 
 class SnapshotReader {
  public:

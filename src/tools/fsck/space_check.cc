@@ -175,6 +175,12 @@ class SpaceCheck {
     if (NeedsFreeRuns() && record) {
       AddFreeRuns(group, ~(allocated | expected));
     }
+    if (is_reporting_ && analysis_.plans_repair && !analysis_.snapshots.empty()) {
+      for (const BlockRun& run :
+           ConvertToRuns(allocated & ~expected, superblock_.GetFirstBlock(group))) {
+        analysis_.leaked_blocks.Insert(run.block, run.count);
+      }
+    }
     if (is_reporting_ && allocated != expected) {
       ReportRuns(ProblemType::kLeakedBlock, group, allocated & ~expected,
                  "are allocated and have no owner");
@@ -192,7 +198,9 @@ class SpaceCheck {
   }
 
   [[nodiscard]] bool NeedsFreeRuns() const {
-    return is_reporting_ && analysis_.plans_repair && analysis_.free_runs.size() < kMaxFreeRunCount;
+    // Copies and pages of the catalog need blocks even if no inode is detached.
+    return (is_reporting_ || !analysis_.projects.empty()) && analysis_.plans_repair &&
+           analysis_.free_runs.size() < kMaxFreeRunCount;
   }
 
   void AddFreeRuns(uint64_t group, const BlockMask& mask) {

@@ -9,6 +9,7 @@
 #include "format/usage_records.h"
 #include "tools/fsck/catalog_check.h"
 #include "tools/fsck/file_check.h"
+#include "tools/fsck/parent_check.h"
 #include "tools/fsck/usage_check.h"
 #include "tools/fsck/validity.h"
 
@@ -88,7 +89,7 @@ Task<Status> TreeCheck::CheckRoot() {
   if (!inode || !HasFileType(*inode) || !S_ISDIR(inode->mode)) {
     CO_ASSIGN_OR_RETURN(inode, co_await ReconstructInode(root, std::move(value)));
   }
-  CheckParent(root, *inode, id);
+  CheckParent(analysis_, root, *inode, id);
   CO_RETURN_IF_ERROR(co_await CheckInode(root, *inode));
   co_return co_await DrainWork();
 }
@@ -110,9 +111,14 @@ Task<Result<std::optional<Inode>>> TreeCheck::ReconstructInode(const PathNode& f
                       co_await analysis_.reader.ReadRecord(id.GetAddress(kRootBucketIndex).sector));
   std::optional<Inode> inode = value.Decode<Inode>(id.allocation_id);
   // The owner and the permissions are unknown, so only root gets access.
-  if (is_root || bucket.IsBucket(id.allocation_id)) {
-    inode = {
-        .mode = S_IFDIR | S_IRWXU, .link_count = 1, .parent = file.parent ? file.parent->id : id};
+  const auto project = analysis_.projects.find(id);
+  const bool is_project_root = project != analysis_.projects.end();
+  if (is_root || is_project_root || bucket.IsBucket(id.allocation_id)) {
+    inode = {.mode = S_IFDIR | S_IRWXU,
+             .link_count = 1,
+             .access_time = analysis_.volume.runtime.GetWallTime(),
+             .parent = file.parent ? file.parent->id : id,
+             .project = is_project_root ? project->second.id : kVolumeProject};
   } else if (inode) {
     inode->mode = S_IFREG | S_IRUSR | S_IWUSR;
     inode->uid = 0;
@@ -190,7 +196,7 @@ Task<Status> TreeCheck::CheckEntry(EntryItem item) {
         }));
   }
   if (analysis_.owned_blocks.MarkVisited(id.block)) {
-    CheckParent(file, *inode, item.directory->id);
+    CheckParent(analysis_, file, *inode, item.directory->id);
     CO_RETURN_IF_ERROR(co_await CheckInode(file, *inode));
   } else {
     CheckAdditionalEntry(item, file, *inode);
@@ -214,22 +220,12 @@ void TreeCheck::CheckAdditionalEntry(const EntryItem& item, const PathNode& file
     tries_.RemoveEntry(item);
   } else if (analysis_.lost_inodes.erase(file.id.block) > 0) {
     // This entry takes the place of the one in lost+found that was counted.
-    CheckParent(file, inode, item.directory->id);
+    CheckParent(analysis_, file, inode, item.directory->id);
   } else if (S_ISDIR(inode.mode)) {
     analysis_.Report(ProblemType::kWrongLinkCount, file, "the directory has a second entry");
     tries_.RemoveEntry(item);
   } else {
     link_counts_.CountFurtherLink(file, inode);
-  }
-}
-
-void TreeCheck::CheckParent(const PathNode& directory, const Inode& inode, InodeId parent) {
-  if (S_ISDIR(inode.mode) && inode.parent != parent) {
-    analysis_.Report(ProblemType::kWrongParent, directory,
-                     fmt::format("its parent is inode {}, but its entry is in inode {}",
-                                 inode.parent.block, parent.block));
-    analysis_.AddFix(EditRecord<Inode>(RepairStage::kAccounting, directory.id.GetAddress(),
-                                       [parent](Inode& value) { value.parent = parent; }));
   }
 }
 

@@ -30,7 +30,6 @@ class TreeCheck {
   Task<Status> CheckBatch(std::vector<Item> batch);
   Task<Status> CheckEntry(EntryItem item);
   void CheckAdditionalEntry(const EntryItem& item, const PathNode& file, const Inode& inode);
-  void CheckParent(const PathNode& directory, const Inode& inode, InodeId parent);
   // Returns a substitute for an inode that is damaged or has no valid file type, if there is one.
   Task<Result<std::optional<Inode>>> ReconstructInode(const PathNode& file, RecordValue value);
   // For the first reference to an inode.

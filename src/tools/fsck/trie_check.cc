@@ -12,13 +12,6 @@ namespace {
 
 constexpr RepairStage kTrieStage = RepairStage::kStructure;
 
-// The tag has no copy, so a snapshot's read of the bucket fails instead of omitting its names.
-RecordFix MakeEmptyBucketFix(const Analysis& analysis, RecordAddress address) {
-  RecordFix fix = ReplaceRecord(kTrieStage, address, LeafBucket());
-  fix.tag = {.epoch = analysis.epoch};
-  return fix;
-}
-
 std::vector<uint8_t> GetBucketPath(const TrieCheck::BucketPosition& position) {
   std::vector<uint8_t> path(position.depth);
   for (size_t depth = 0; depth < path.size(); ++depth) {
@@ -67,7 +60,7 @@ void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& v
   }
   analysis_.Report(ProblemType::kBadRecord, *position.directory,
                    fmt::format("its bucket in sector {} is damaged", address.sector));
-  analysis_.AddFix(MakeEmptyBucketFix(analysis_, address));
+  analysis_.AddFix(ReplaceRecord(kTrieStage, address, LeafBucket()));
 }
 
 Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
@@ -86,7 +79,7 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
         is_trie_block ? ProblemType::kCrossLinkedBlock : ProblemType::kBadRecord, *parent.directory,
         fmt::format("its bucket in sector {} points to block {}, which {}", parent.address.sector,
                     children.block, is_trie_block ? "has another owner" : "holds no bucket of it"));
-    analysis_.AddFix(MakeEmptyBucketFix(analysis_, parent.address));
+    analysis_.AddFix(ReplaceRecord(kTrieStage, parent.address, LeafBucket()));
     co_return Status();
   }
   analysis_.report.used_block_count += analysis_.MarkRecordBlock(*parent.directory, children.block);

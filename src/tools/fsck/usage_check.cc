@@ -57,7 +57,7 @@ Task<Status> CheckProjectUsage(Analysis& analysis) {
     const Usage counted = project.base_usage + sums[project.id];
     if (const Usage found = analysis.project_usage[project.id];
         project.count_epoch != 0 && !project.NeedsRecount() && !analysis.plans_repair &&
-        counted != found) {
+        counted != found && analysis.project_paths.contains(root)) {
       analysis.report.usage_differences.push_back({analysis.project_paths[root], counted, found});
     }
   }

@@ -1,5 +1,6 @@
 #include "tools/fsck/repair.h"
 
+#include "format/name_hash.h"
 #include "support/reserving_device.h"
 #include "support/run_diskbound.h"
 #include "tools/admin/labels.h"
@@ -53,15 +54,19 @@ TEST_P(RepairedDamageTest, LeavesCleanVolumeAndKeepsIntactFiles) {
 INSTANTIATE_TEST_SUITE_P(Repair, RepairedDamageTest, testing::ValuesIn(GetDamageCases()),
                          testing::PrintToStringParamName());
 
-TEST(RepairLinkCountTest, FileThatHasLostAnEntryNoLongerIdentifiesItsOthers) {
+TEST(RepairLinkCountTest, FileThatHasLostAnEntryIdentifiesItsOtherOne) {
   SampleVolume volume;
   volume.EditInode(volume.file, [](Inode& inode) {
     inode.link_count = 2;
     inode.identifies_entry = true;
   });
   ASSERT_THAT(RunRepair(volume), Succeeds());
-  EXPECT_EQ(volume.GetInode(volume.file).link_count, 1);
-  EXPECT_FALSE(volume.GetInode(volume.file).identifies_entry);
+  const Inode inode = volume.GetInode(volume.file);
+  const NameHash hash("file", volume.superblock.volume_key);
+  EXPECT_EQ(inode.link_count, 1);
+  EXPECT_EQ(inode.parent, volume.inner);
+  EXPECT_EQ(inode.name_hash, hash.GetLowBits(HashInput::kName));
+  EXPECT_EQ(inode.stem_hash, hash.GetLowBits(HashInput::kStem));
 }
 
 TEST(RepairPoolTest, FreesDamagedPoolOnlyIfItsNodeCannotWrite) {

@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <string>
 #include <string_view>
+
+#include "format/record.h"
 
 namespace diskbound {
 
@@ -17,6 +20,12 @@ inline constexpr std::string_view kUnremovedNamePrefix = "unremoved-";
 // Starts the name of the successor of a directory during its rebuild, and is followed by the old
 // directory's number.
 inline constexpr std::string_view kSuccessorNamePrefix = "rebuilding-";
+
+// Whether `name` is one that the inode in `block` gets when it is isolated.
+inline bool IsIsolatedName(std::string_view name, BlockNumber block) {
+  return name.starts_with(kIsolatedNamePrefix) &&
+         name.substr(kIsolatedNamePrefix.size()).starts_with(std::to_string(block.GetValue()));
+}
 
 // Whether only root can enter the inode. Anybody who can write to the root directory can give
 // another directory the name kLostAndFoundName, and must not get other users' files.

@@ -696,7 +696,7 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
   CO_ASSIGN_OR_RETURN(
       const LostAndFound directory,
       co_await OpenLostAndFoundForRebuild(*this, caller, found.inode, successor_name));
-  if (entry.directory == directory.id && HasIsolatedName(found)) {
+  if (entry.directory == directory.id && IsIsolatedName(found.name, found.inode.block)) {
     CO_RETURN_IF_ERROR(co_await UnsealTrie(*node_, found.inode, is_inode_damaged));
     CO_ASSIGN_OR_RETURN(const bool is_damaged, co_await HasDamagedRecords(*node_, found.inode));
     co_return is_damaged || is_inode_damaged || !damaged_attachments.empty()

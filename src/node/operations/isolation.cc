@@ -278,10 +278,6 @@ Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
   co_return co_await OpenLostAndFound(filesystem, caller, damaged_id);
 }
 
-bool HasIsolatedName(const DirectoryEntry& entry) {
-  return entry.name.starts_with(LostAndFound().GetEntryName(entry.inode).name);
-}
-
 Task<Result<std::string>> IsolateIfDataIsDamaged(Filesystem& filesystem, Node& node,
                                                  const Credentials& caller,
                                                  const EntryName& entry) {
@@ -298,7 +294,7 @@ Task<Result<std::string>> IsolateIfDataIsDamaged(Filesystem& filesystem, Node& n
     }
     CO_ASSIGN_OR_RETURN(const LostAndFound directory,
                         co_await OpenLostAndFound(filesystem, caller, id));
-    if (entry.directory == directory.id && HasIsolatedName({entry.name, id})) {
+    if (entry.directory == directory.id && IsIsolatedName(entry.name, id.block)) {
       co_return directory.GetPath(entry);
     }
     const std::optional<Inode> expected_value = verification.inode;
@@ -328,7 +324,7 @@ Task<Result<std::string>> Filesystem::IsolateFile(const Credentials& caller, Ent
   CO_ASSIGN_OR_RETURN(const DirectoryEntry found, co_await FindDamagedFile(caller, entry));
   CO_ASSIGN_OR_RETURN(const LostAndFound directory,
                       co_await OpenLostAndFound(*this, caller, found.inode));
-  if (entry.directory == directory.id && HasIsolatedName(found)) {
+  if (entry.directory == directory.id && IsIsolatedName(found.name, found.inode.block)) {
     co_return MakeError(EIO, "{:?} stays until its sector works, or until `fsck --repair`",
                         directory.GetPath(entry));
   }

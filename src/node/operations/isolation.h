@@ -63,9 +63,6 @@ Task<Result<LostAndFound>> OpenLostAndFoundForRebuild(Filesystem& filesystem,
                                                       const Credentials& caller, InodeId damaged_id,
                                                       const std::string& successor_name);
 
-// Whether the name of `entry` is one that LostAndFound::GetEntryName gives its inode.
-bool HasIsolatedName(const DirectoryEntry& entry);
-
 // Filesystem::RepairEntry for a file whose inode, `entry.expected_inode`, is intact. Fails with
 // EBUSY if its data is damaged and it changes during every attempt.
 Task<Result<std::string>> IsolateIfDataIsDamaged(Filesystem& filesystem, Node& node,

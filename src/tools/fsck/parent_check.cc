@@ -1,6 +1,7 @@
 #include "tools/fsck/parent_check.h"
 
 #include "format/entry_fields.h"
+#include "format/lost_and_found.h"
 
 namespace diskbound {
 
@@ -23,7 +24,8 @@ RecordFix MakeParentFix(const Analysis& analysis, InodeId id, InodeId parent,
 }
 
 void CheckParent(Analysis& analysis, const PathNode& file, const Inode& inode, InodeId parent) {
-  if (!S_ISDIR(inode.mode) && inode.link_count != 1) {
+  // A node isolates an unreadable file without changing it.
+  if (!S_ISDIR(inode.mode) && (inode.link_count != 1 || IsIsolatedName(file.name, file.id.block))) {
     return;
   }
   if (HasWrongParent(inode, parent)) {

@@ -19,7 +19,7 @@ Status RequestTreeRemoval(std::string text) {
   }
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   RETURN_IF_ERROR(CallNode(parent, admin_protocol::kRemoveTree, NodeAccess::kChange,
-                           Bytes(name.begin(), name.end())));
+                           Bytes(name.begin(), name.end()), ErrorSubject::kArgument));
   return {};
 }
 

@@ -34,7 +34,8 @@ Status RunRestore(const RestoreArguments& arguments) {
     progress.Erase();
     fmt::print(std::cerr, "{}: {}\n", QuoteText(path), reason);
     if (list.size() < kMaxListedPathCount) {
-      list.push_back({{"path", path}, {"reason", reason}});
+      SetJsonPath(list.emplace_back(), "path", path);
+      list.back()["reason"] = reason;
     }
   };
   auto failures = nlohmann::ordered_json::array();

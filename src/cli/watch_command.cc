@@ -47,8 +47,10 @@ void PrintChange(const WatchArguments& arguments, const char* event, const Watch
   const std::string directory = arguments.path + (arguments.path.ends_with('/') ? "" : "/");
   const char* suffix = entry.is_directory ? ",ISDIR" : "";
   if (arguments.prints_json) {
-    PrintJsonLine(
-        {{"event", event}, {"path", directory + entry.name}, {"is_directory", entry.is_directory}});
+    nlohmann::ordered_json object = {{"event", event}};
+    SetJsonPath(object, "path", directory + entry.name);
+    object["is_directory"] = entry.is_directory;
+    PrintJsonLine(object);
   } else if (arguments.ends_with_null) {
     fmt::print(std::cout, "{} {}{} {}{}", directory, event, suffix, entry.name, '\0');
   } else {

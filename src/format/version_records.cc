@@ -37,9 +37,9 @@ Inode GetSnapshotFields(Inode inode) {
   inode.writer = inode.creator = kNoIncarnation;
   inode.lock_epoch = inode.loss_epoch = inode.creator_report_number = inode.size_change_count = 0;
   inode.deferred_sequence = 0;
-  inode.has_contents_mark = inode.has_lost_writes = inode.has_aborted_intent =
-      inode.uses_second_deferred_body = inode.has_committed_entry_intent = inode.is_append_lock =
-          inode.is_retention_node = inode.is_removed_tree = inode.has_had_links = false;
+  inode.has_contents_mark = inode.has_aborted_intent = inode.uses_second_deferred_body =
+      inode.has_committed_entry_intent = inode.is_append_lock = inode.is_retention_node =
+          inode.is_removed_tree = inode.has_had_links = false;
   inode.removal = {};
   inode.file_locks = {};
   inode.pin_links = {};

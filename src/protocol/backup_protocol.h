@@ -51,7 +51,7 @@ struct FetchedFile {
   uint64_t fingerprint = 0;
   // The snapshot lacks the entries of this directory.
   bool is_nested_project = false;
-  // Includes an ACL.
+  // Includes an ACL, and the mark of lost writes.
   bool has_extended_attributes = false;
   // The next `size` bytes of the data are this file's. Otherwise it has holes, did not fit, or
   // needs an ordinary read to report its error.

@@ -1,7 +1,7 @@
-"""A node on a write-protected copy runs the snapshot schedules in its memory (T7, N1, N3).
+"""A node on a write-protected copy runs no snapshot schedule.
 
-It expires snapshots that the copy holds, and lists snapshots that the copy does not hold. The writer's
-clock is a day behind, so the copy is a day old. The control mounts the copy on the day of the writer.
+The writer's clock is a day behind, so the copy is a day old. The control mounts the copy on the day of
+the writer.
 """
 
 import os
@@ -37,7 +37,7 @@ def build_clock_prefix(cluster):
     return ["env", f"LD_PRELOAD={library}"]
 
 
-@register_case(wrong_result=r"the file in daily-.*: 'ENOENT'")
+@register_case()
 def check_snapshots_of_protected_copy_stay(cluster):
     prefix = () if cluster.is_control else build_clock_prefix(cluster)
     (root,) = cluster.start_nodes("writer", prefix=prefix)

@@ -1,4 +1,4 @@
-"""scrub reports damage in the files of a tree that remove-tree has freed during the scrub."""
+"""`scrub` reports no damage in the files of a tree that `remove-tree` has freed meanwhile."""
 
 import os
 import signal
@@ -11,7 +11,7 @@ FILE_SIZE = 120_000
 OTHER_FILE_COUNT = 640
 
 
-@register_case(wrong_result=r"the exit code of scrub \(bad_checksum: .*\): 4,")
+@register_case()
 def check_scrub_ignores_removed_tree(cluster):
     creator, writer = cluster.start_nodes("creator", "writer", size="600M")
     # The inodes and leaves are between other files, so only the data is unmapped.

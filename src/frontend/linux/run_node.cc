@@ -211,7 +211,8 @@ Status JoinAndServe(MountOptions options, EventLog& event_log,
                         options.io_timeout,
                         {.uses_read_leases = options.uses_read_leases,
                          .data_cache_bytes = options.data_cache_bytes,
-                         .call_counter_state = call_counters.GetState()});
+                         .call_counter_state = call_counters.GetState(),
+                         .is_write_protected = is_snapshot});
   const absl::Cleanup destroy_tasks = [&] { loop.DestroyTasks(); };
   if (is_snapshot) {
     spdlog::info("{} is write-protected, so this node joins only in memory",

@@ -36,7 +36,8 @@ FetchedFile MakeFetchedFile(const SnapshotTree::NamedInode& source, uint64_t vol
           .fingerprint = ComputeFingerprint(inode, volume_key),
           .is_nested_project = source.is_nested_project,
           .has_extended_attributes = inode.extended_attributes.block != kNoBlock ||
-                                     inode.access_control_list.block != kNoBlock};
+                                     inode.access_control_list.block != kNoBlock ||
+                                     inode.has_lost_writes};
 }
 
 Task<Status> ReadFetchedData(Node& node, const Credentials& caller, InodeId directory,

@@ -136,7 +136,12 @@ class CopyPlan {
     if (is_last_unlink) {
       changed.change_time = inode.change_time;
     }
-    const bool is_visible = GetSnapshotFields(changed) != GetSnapshotFields(inode);
+    Inode visible = GetSnapshotFields(changed);
+    // A new mark must not wait for space. Without a copy, the snapshots show it too.
+    if (visible.has_lost_writes && !session_.GetAllocator().ExpectsSpace(1)) {
+      visible.has_lost_writes = inode.has_lost_writes;
+    }
+    const bool is_visible = visible != GetSnapshotFields(inode);
     if (!is_visible && !is_last_unlink) {
       co_return Status();
     }
@@ -248,6 +253,7 @@ class CopyPlan {
   Task<Result<Bytes>> ResolveBody(const RecordVersion& version) {
     if (const std::optional<Inode> inode = DecodeBody<Inode>(version.body)) {
       Inode copied = GetSnapshotFields(*inode);
+      copied.writer = inode->writer;
       copied.parent = inode->parent;
       copied.identifies_entry = inode->identifies_entry;
       copied.stem_hash = inode->stem_hash;

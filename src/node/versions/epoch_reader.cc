@@ -1,6 +1,7 @@
 #include "node/versions/epoch_reader.h"
 
 #include "base/coverage.h"
+#include "format/closed_journal.h"
 #include "format/deferred_intents.h"
 #include "format/rebuild_marks.h"
 
@@ -44,7 +45,12 @@ Task<Result<std::optional<Bytes>>> ReadCopiedBody(Volume& volume, const RecordVe
 }  // namespace
 
 Task<Result<Bytes>> GetSnapshotBody(RecordReader& reader, Bytes body, uint32_t epoch) {
-  if (const std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+  if (std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+    if (inode->writer != kNoIncarnation && !inode->has_lost_writes) {
+      const auto journal = co_await reader.ReadJournal(inode->writer);
+      CO_RETURN_IF_ERROR(IsDamage(journal) || journal ? Status() : tl::unexpected(journal.error()));
+      inode->has_lost_writes = !journal || WasClosedAtCut(journal->value, epoch);
+    }
     co_return EncodeBody(GetSnapshotFields(*inode));
   }
   // A merge or an rmdir has removed a leaf without entries.

@@ -46,7 +46,7 @@ Result<Bytes> QueryNode(int directory, admin_protocol::Operation operation, cons
 }
 
 Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operation,
-                       NodeAccess access, const Bytes& argument) {
+                       NodeAccess access, const Bytes& argument, ErrorSubject subject) {
   const int directory = open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (directory < 0) {
     return MakeSystemError("cannot open the directory", QuoteText(path));
@@ -65,7 +65,7 @@ Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operat
   if (HasErrorCode(result, ENOTTY)) {
     return MakeForeignMountError(path);
   }
-  return result
+  return result || subject == ErrorSubject::kArgument
              ? std::move(result)
              : MakeError(result.error().code, "{}: {}", QuoteText(path), result.error().ToString());
 }

@@ -6,7 +6,7 @@ namespace {
 // Paths are keys of ConvertPathToKey.
 constexpr const char* kManifestSchema = R"(
   CREATE TABLE members(backup, path, attribute_hash, hard_link_source, is_directory, is_confirmed,
-                       PRIMARY KEY(backup, path)) WITHOUT ROWID;
+                       has_lost_writes, PRIMARY KEY(backup, path)) WITHOUT ROWID;
   CREATE TABLE removals(backup, path, kind, number, PRIMARY KEY(backup, path)) WITHOUT ROWID;
   CREATE TABLE attachments(backup, path, number, PRIMARY KEY(backup, path)) WITHOUT ROWID;
   CREATE INDEX attachment_numbers ON attachments(backup, number);
@@ -23,10 +23,10 @@ Result<BackupManifest> BackupManifest::Create() {
 Status BackupManifest::AddMember(const Member& member) {
   const bool is_directory = member.GetType() == S_IFDIR;
   return database_->Run(
-      "INSERT INTO members VALUES (?, ?, ?, ?, ?, ?)",
+      "INSERT INTO members VALUES (?, ?, ?, ?, ?, ?, ?)",
       {index_, ConvertPathToKey(member.path), static_cast<int64_t>(ComputeAttributeHash(member)),
-       member.hard_link_source, int64_t{is_directory},
-       int64_t{is_directory || member.IsHardLink()}});
+       member.hard_link_source, int64_t{is_directory}, int64_t{is_directory || member.IsHardLink()},
+       int64_t{member.has_lost_writes}});
 }
 
 Status BackupManifest::AddOperation(const TreeOperation& operation) {
@@ -46,6 +46,12 @@ Status BackupManifest::VisitMembers(const std::function<Status(ListedMember)>& v
         return visit({ConvertKeyToPath(row.GetBytes(0)), static_cast<uint64_t>(row.GetInteger(1)),
                       row.GetBytes(2)});
       });
+}
+
+Status BackupManifest::VisitMarkedFiles(const std::function<Status(const std::string&)>& visit) {
+  return database_->Run(
+      "SELECT path FROM members WHERE backup = ? AND has_lost_writes", {index_},
+      [&](const Database::Row& row) { return visit(ConvertKeyToPath(row.GetBytes(0))); });
 }
 
 Result<bool> BackupManifest::HasRow(const char* sql, const std::string& path) {

@@ -26,6 +26,8 @@ class BackupManifest {
 
   // In the order of the archives.
   Status VisitMembers(const std::function<Status(ListedMember)>& visit);
+  // Visits the members that have the mark of lost writes.
+  Status VisitMarkedFiles(const std::function<Status(const std::string& path)>& visit);
   // Records that the receive has written `path`. Returns whether that is a member.
   Result<bool> ConfirmMember(const std::string& path);
   // Returns a member without ConfirmMember, other than a directory or a hard link.

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "tools/admin/text.h"
 #include "tools/backup/part_reader.h"
+#include "tools/backup/pax_acls.h"
 
 namespace diskbound {
 namespace {
@@ -122,9 +123,10 @@ Status BackupOutput::SaveState() {
                    AddPathToError(GetPartialPath(), part_->Synchronize()));
   saved_size_ = part_->GetSize();
   const BackupIdentity& backup = trailer_.backup;
-  std::string text = fmt::format("{} {} {} {} {} {} {}\n", backup.snapshot.id, backup.plan_hash,
-                                 trailer_.part_number, trailer_.end_position.member_count,
-                                 saved_size_, checksum, trailer_.previous_checksum);
+  std::string text =
+      fmt::format("{} {} {} {} {} {} {} {}\n", backup.snapshot.id, backup.plan_hash,
+                  trailer_.part_number, trailer_.end_position.member_count, saved_size_, checksum,
+                  trailer_.version, trailer_.previous_checksum);
   text.resize(kSendStateSize, '\n');
   RETURN_IF_ERROR(WriteExactly(state_, 0, text, "save the state of the send"));
   RETURN_IF_ERROR(CheckCall(fsync(state_.Get()), "save the state of the send"));
@@ -144,7 +146,8 @@ Status BackupOutput::OpenPart(bool resumes) {
   uint64_t size = 0;
   std::istringstream fields(resumes && ReadExactly(state_, 0, text) ? text : "");
   fields >> saved.backup.snapshot.id >> saved.backup.plan_hash >> saved.part_number >>
-      saved.end_position.member_count >> size >> saved.checksum >> saved.previous_checksum;
+      saved.end_position.member_count >> size >> saved.checksum >> saved.version >>
+      saved.previous_checksum;
   // The previous part ends at another member if it has been written again with another split.
   const bool is_valid = saved.previous_checksum == trailer_.previous_checksum &&
                         saved.backup.snapshot.id == trailer_.backup.snapshot.id &&
@@ -157,6 +160,7 @@ Status BackupOutput::OpenPart(bool resumes) {
                      part_->Resume(is_valid ? size : 0, saved.checksum, file.predecessor)));
   if (is_kept) {
     trailer_.end_position.member_count = saved.end_position.member_count;
+    trailer_.version = saved.version;
     saved_size_ = size;
   }
   return {};
@@ -186,6 +190,9 @@ Status BackupOutput::BeginMember(const Member& member) {
     return MakeError(EFBIG, "{} needs an archive of {}; repeat the send with a larger --split-size",
                      QuoteText("." + member.path),
                      FormatSize(part_->GetSize() + size + PartWriter::kMaxTailSize));
+  }
+  if (ChangesModeInLibarchive(member)) {
+    trailer_.version = Trailer::kAclVersion;
   }
   if (member.GetType() == S_IFDIR) {
     ancestors_.push_back(member);

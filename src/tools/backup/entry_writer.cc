@@ -77,7 +77,7 @@ Result<publish_protocol::Outcomes> SendPublishBatch(const OwnedDescriptor& direc
 Status CreateMember(const OwnedDescriptor& directory, const Member& member,
                     const DataSource& read_data) {
   const std::string name = GetLastName(member.path);
-  PendingCopy copy(directory.Get());
+  PendingCopy copy(directory.Get(), kReceivePrefix);
   const Status status = copy.Create(member.attributes, [&](const OwnedDescriptor& file) {
     return WriteMemberData(file, member.GetSize(), read_data);
   });
@@ -127,8 +127,8 @@ Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& direct
 
 Status PrepareExistingDirectory(const OwnedDescriptor& directory) {
   RETURN_IF_ERROR(MakeDirectoryWritable(directory));
-  if (removexattr(directory.GetPath().c_str(), "system.posix_acl_default") < 0 &&
-      errno != ENODATA && errno != EOPNOTSUPP) {
+  if (removexattr(directory.GetPath().c_str(), kDefaultAclName) < 0 && errno != ENODATA &&
+      errno != EOPNOTSUPP) {
     return MakeCallError("remove its default ACL");
   }
   return {};

@@ -30,6 +30,8 @@ struct Member {
   CopiedAttributes attributes;
   // If set, the member is another name of the file at this path.
   std::string hard_link_source;
+  // The file has the mark of lost writes.
+  bool has_lost_writes = false;
   // Set only for a file with holes: the sorted ranges that have data.
   std::optional<std::vector<DataRange>> data_ranges;
 };

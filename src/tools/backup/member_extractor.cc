@@ -44,7 +44,9 @@ Result<MemberExtractor::OpenedDirectory> MemberExtractor::OpenDirectory(
       return {};
     }
     RETURN_IF_ERROR(PrepareExistingDirectory(opened.descriptor));
-    return is_resumed_ ? RemoveAbandonedCopies(opened.descriptor.Get()) : Status();
+    const int number = opened.descriptor.Get();
+    RETURN_IF_ERROR(progress_.is_legacy ? RemoveAbandonedCopies(number, kRestorePrefix) : Status());
+    return progress_.is_resumed ? RemoveAbandonedCopies(number, kReceivePrefix) : Status();
   };
   const Status status = open();
   RETURN_IF_ERROR(AddPathToError("." + path, status));
@@ -75,7 +77,7 @@ Status MemberExtractor::LeaveDirectory() {
   const DirectoryPointer directory = std::move(directories_.back());
   directories_.pop_back();
   const std::string& path = directory->member.path;
-  if (member_count_ <= skipped_count_ || nested_roots_.contains(path)) {
+  if (member_count_ <= progress_.member_count || nested_roots_.contains(path)) {
     return {};
   }
   const Dependencies entries =
@@ -155,7 +157,7 @@ Status MemberExtractor::Add(Member member, PaxReader& reader) {
   if (member.GetType() == S_IFDIR) {
     return EnterDirectory(std::move(member));
   }
-  if (member_count_ <= skipped_count_) {
+  if (member_count_ <= progress_.member_count) {
     return {};
   }
   if (member.GetSize() <= kMaxBatchedBytes) {
@@ -170,7 +172,7 @@ Status MemberExtractor::Add(Member member, PaxReader& reader) {
 Result<uint64_t> MemberExtractor::Flush() {
   RETURN_IF_ERROR(StartBatch());
   RETURN_IF_ERROR(jobs_.Drain());
-  return std::max(member_count_, skipped_count_);
+  return std::max(member_count_, progress_.member_count);
 }
 
 Status MemberExtractor::Finish() {

@@ -6,6 +6,7 @@
 #include "tools/backup/entry_writer.h"
 #include "tools/backup/ordered_jobs.h"
 #include "tools/backup/pax.h"
+#include "tools/backup/staging_directory.h"
 
 namespace diskbound {
 
@@ -13,14 +14,11 @@ namespace diskbound {
 // `nested_roots`, which get none.
 class MemberExtractor {
  public:
-  // A resumed extraction skips the first `skipped_count` members, and removes the temporary names
+  // A resumed extraction skips the members that `progress` counts, and removes the temporary names
   // of the interrupted one.
   MemberExtractor(const OwnedDescriptor& root, std::set<std::string> nested_roots,
-                  uint64_t skipped_count, bool is_resumed)
-      : root_(root),
-        nested_roots_(std::move(nested_roots)),
-        skipped_count_(skipped_count),
-        is_resumed_(is_resumed) {}
+                  const ReceiveProgress& progress)
+      : root_(root), nested_roots_(std::move(nested_roots)), progress_(progress) {}
 
   // Takes the members in the order of BackupArchives::VisitMembers.
   Status Add(Member member, PaxReader& reader);
@@ -56,8 +54,7 @@ class MemberExtractor {
 
   const OwnedDescriptor& root_;
   const std::set<std::string> nested_roots_;
-  const uint64_t skipped_count_;
-  const bool is_resumed_;
+  const ReceiveProgress progress_;
   uint64_t member_count_ = 0;
   std::vector<DirectoryPointer> directories_;
   // Consecutive members of the last of `directories_`.

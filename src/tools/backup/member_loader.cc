@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "tools/restore/node_requests.h"
+
 namespace diskbound {
 namespace {
 
@@ -56,6 +58,11 @@ Status CompleteLoadedMember(const SnapshotSource& snapshot, const FetchedFile& f
   ASSIGN_OR_RETURN(member, LoadMemberAttributes(snapshot, member.path, fetched));
   if (S_ISLNK(fetched.mode) && fetched.has_data) {
     member.attributes.link_target = std::exchange(loaded.data, {});
+  }
+  if (S_ISREG(fetched.mode) && fetched.has_extended_attributes) {
+    ASSIGN_OR_RETURN(const OwnedDescriptor file, snapshot.OpenEntry(member.path, O_PATH));
+    ASSIGN_OR_RETURN(member.has_lost_writes,
+                     AddPathToError(snapshot.Describe(member.path), HasLostWrites(file)));
   }
   if (!S_ISREG(fetched.mode) || fetched.has_data) {
     return {};

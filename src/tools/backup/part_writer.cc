@@ -1,7 +1,6 @@
 #include "tools/backup/part_writer.h"
 
 #include <fcntl.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <thread>
@@ -36,7 +35,7 @@ Result<bool> PartWriter::Resume(uint64_t size, const std::string& checksum,
   }
   RETURN_IF_ERROR(CheckCall(ftruncate(file_.Get(), size_), "truncate it"));
   // A crash of a Diskbound node has marked the file, which would fail its rename.
-  fremovexattr(file_.Get(), kLostWritesName);
+  std::ignore = ClearLostWrites(file_);
   return is_intact;
 }
 

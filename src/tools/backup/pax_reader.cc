@@ -7,7 +7,7 @@
 
 #include "tools/admin/text.h"
 #include "tools/backup/pax.h"
-#include "tools/backup/pax_records.h"
+#include "tools/backup/pax_acls.h"
 
 namespace diskbound {
 namespace {
@@ -76,6 +76,7 @@ Result<Member> DecodeArchiveEntry(archive_entry* entry, const std::vector<PaxRec
       (member.IsHardLink() && member.hard_link_source == member.path)) {
     return MakeError(EBADMSG, "its member {} has invalid attributes", QuoteText("." + member.path));
   }
+  member.has_lost_writes = std::ranges::count(records, MakeLostWritesRecord()) > 0;
   const char* name = nullptr;
   const void* value = nullptr;
   size_t size = 0;
@@ -84,6 +85,7 @@ Result<Member> DecodeArchiveEntry(archive_entry* entry, const std::vector<PaxRec
     member.attributes.extended_attributes[DecodeAttributeName(name)].assign(
         static_cast<const char*>(value), size);
   }
+  RestoreAclMask(member);
   return member;
 }
 

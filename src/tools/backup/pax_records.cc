@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <numeric>
+#include <utility>
 
 namespace diskbound {
 namespace {
@@ -61,11 +62,17 @@ std::vector<PaxRecord> DecodePaxRecords(std::string_view header) {
 }
 
 std::string ReplacePaxRecords(std::string_view header, const std::vector<PaxRecord>& records) {
+  if (records.empty()) {
+    return std::string(header);
+  }
   std::string body;
   for (const PaxRecord& record : records) {
     body += EncodePaxRecord(record);
   }
   std::string block(header.substr(0, kTarBlockSize));
+  if (std::exchange(block[kTarTypeOffset], 'x') == 'x') {
+    header.remove_prefix(kTarBlockSize + RoundUpToTarBlock(GetRecordBytes(header).size()));
+  }
   block.replace(kTarSizeOffset, kTarSizeWidth, fmt::format("{:011o} ", body.size()));
   block.replace(kTarChecksumOffset, kTarChecksumWidth, kTarChecksumWidth, ' ');
   const int checksum = std::accumulate(block.begin(), block.end(), 0, [](int sum, char byte) {
@@ -73,7 +80,6 @@ std::string ReplacePaxRecords(std::string_view header, const std::vector<PaxReco
   });
   block.replace(kTarChecksumOffset, kTarChecksumWidth, fmt::format("{:06o}{} ", checksum, '\0'));
   body.resize(RoundUpToTarBlock(body.size()), '\0');
-  header.remove_prefix(kTarBlockSize + RoundUpToTarBlock(GetRecordBytes(header).size()));
   return block + body + std::string(header);
 }
 

@@ -16,11 +16,14 @@ struct PaxRecord {
 inline constexpr size_t kTarBlockSize = 512;
 inline constexpr std::string_view kSparseNameKey = "GNU.sparse.name";
 
+// Says that the file has the mark of lost writes. Other readers ignore a comment silently.
+inline PaxRecord MakeLostWritesRecord() { return {"comment", "diskbound: lost writes"}; }
+
 // `header` has all header blocks of one member. Returns no record if it does not start with an
 // extended header, and stops at the first invalid one.
 std::vector<PaxRecord> DecodePaxRecords(std::string_view header);
 
-// Returns `header`, which starts with an extended header, with `records` in place of its own.
+// Returns `header` with `records` in place of its own.
 std::string ReplacePaxRecords(std::string_view header, const std::vector<PaxRecord>& records);
 
 }  // namespace diskbound

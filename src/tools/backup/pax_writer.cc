@@ -6,7 +6,7 @@
 
 #include "base/utf8.h"
 #include "tools/backup/pax.h"
-#include "tools/backup/pax_records.h"
+#include "tools/backup/pax_acls.h"
 
 namespace diskbound {
 namespace {
@@ -72,6 +72,7 @@ Status CheckHeaderDescribes(std::string header, const Member& member) {
   }
   const bool is_equal =
       decoded->path == member.path && decoded->hard_link_source == member.hard_link_source &&
+      decoded->has_lost_writes == member.has_lost_writes &&
       (member.IsHardLink() ||
        (ComputeAttributeHash(*decoded) == ComputeAttributeHash(member) &&
         AreTimesEqual(decoded->attributes.status.st_atim, member.attributes.status.st_atim)));
@@ -115,6 +116,9 @@ uint64_t PaxWriter::EstimateSize(const Member& member) {
   for (const auto& [name, value] : member.attributes.extended_attributes) {
     size += kRecordSize + 3 * name.size() + value.size();
   }
+  for (const PaxRecord& record : MakeAclRecords(member)) {
+    size += kRecordSize + record.value.size();
+  }
   for (const DataRange& range : member.ListDataRanges()) {
     size += kRecordSize + range.size;
   }
@@ -148,10 +152,11 @@ Result<std::string> PaxWriter::EncodeHeader(const Member& member) {
   append_ = std::move(append);
   RETURN_IF_ERROR(CheckResult(result));
   std::vector<PaxRecord> records = DecodePaxRecords(header);
-  if (records.empty()) {
-    return header;
-  }
   CorrectSparseName(member, records);
+  std::ranges::move(MakeAclRecords(member), std::back_inserter(records));
+  if (member.has_lost_writes) {
+    records.push_back(MakeLostWritesRecord());
+  }
   return ReplacePaxRecords(header, records);
 }
 

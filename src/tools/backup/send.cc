@@ -143,6 +143,11 @@ class MemberSender {
           fmt::format("{} is another project; the backup lacks its files",
                       QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
     }
+    if (loaded.member.has_lost_writes) {
+      callbacks_.report_notice(
+          fmt::format("{} may have lost unsynced writes; the backup keeps its mark",
+                      QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
+    }
     ++sent_count_;
     return output_.BeginMember(loaded.member);
   }

@@ -62,13 +62,15 @@ Result<ReceiveProgress> StagingDirectory::LoadProgress() const {
   int version = 0;
   std::istringstream(text.data()) >> step >> member_count >> version;
   progress.step = static_cast<ReceiveStep>(step);
-  progress.member_count = version == kProgressVersion ? member_count : 0;
+  progress.is_legacy = version != kProgressVersion;
+  progress.member_count = progress.is_legacy ? 0 : member_count;
   return progress;
 }
 
 Status StagingDirectory::SaveProgress(const ReceiveProgress& progress) const {
-  const std::string text = fmt::format("{} {} {}", fmt::underlying(progress.step),
-                                       progress.member_count, kProgressVersion);
+  const std::string text =
+      fmt::format("{} {} {}", fmt::underlying(progress.step), progress.member_count,
+                  progress.is_legacy ? 0 : kProgressVersion);
   return CheckCall(
       setxattr(descriptor_.GetPath().c_str(), kProgressAttributeName, text.data(), text.size(), 0),
       "save the progress of the receive");

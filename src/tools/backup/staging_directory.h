@@ -13,6 +13,8 @@ struct ReceiveProgress {
   // For kExtract: the members that are durable.
   uint64_t member_count = 0;
   bool is_resumed = false;
+  // Release 0.4.0 has begun the extraction, with the temporary names of a restore.
+  bool is_legacy = false;
 };
 
 // Locks a regular file, because a lock on a directory is local to its node. If the node loses that

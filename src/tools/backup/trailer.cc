@@ -8,11 +8,11 @@
 namespace diskbound {
 namespace {
 
-constexpr std::string_view kVersionKey = "diskbound_backup_version";
-constexpr int kBackupVersion = 1;
+constexpr const char* kVersionKey = "diskbound_backup_version";
 
 // Calls `visit(key, field)` for each field but the checksum.
 void VisitTrailerFields(auto& trailer, const auto& visit) {
+  visit(kVersionKey, trailer.version);
   visit("snapshot_id", trailer.backup.snapshot.id);
   visit("snapshot_name", trailer.backup.snapshot.name);
   visit("base_id", trailer.backup.base.id);
@@ -58,7 +58,7 @@ std::string PartHasher::GetChecksum() const {
 }
 
 std::string EncodeTrailer(const Trailer& trailer) {
-  nlohmann::ordered_json object = {{kVersionKey, kBackupVersion}};
+  nlohmann::ordered_json object;
   VisitTrailerFields(trailer, [&]<typename Field>(const char* key, const Field& field) {
     if constexpr (std::same_as<Field, std::string>) {
       object[key] = absl::CEscape(field);
@@ -85,9 +85,10 @@ Result<Trailer> ReadTrailer(const OwnedDescriptor& file, uint64_t file_size) {
     return MakeError(EBADMSG,
                      "it has no trailer, so it is truncated, damaged or not from diskbound send");
   }
-  if (object[kVersionKey] != kBackupVersion) {
-    return MakeError(EBADMSG, "it is damaged or from a later release: expected backup version {}",
-                     kBackupVersion);
+  if (object[kVersionKey] != 1 && object[kVersionKey] != Trailer::kAclVersion) {
+    return MakeError(EBADMSG,
+                     "it is damaged or from a later release: expected backup version 1 or {}",
+                     Trailer::kAclVersion);
   }
   Trailer trailer = {.checksum = tail.substr(kTextSize, Trailer::kChecksumSize),
                      .text = tail.substr(0, kTextSize)};

@@ -46,6 +46,10 @@ struct Trailer {
   static constexpr size_t kEndMarkerSize = 1024;
   static constexpr size_t kUnhashedSize = kChecksumSize + 1 + kEndMarkerSize;
 
+  // From the first member on whose ACL record release 0.4.0 would take for another mode.
+  static constexpr uint64_t kAclVersion = 2;
+
+  uint64_t version = 1;
   BackupIdentity backup;
   // From 1.
   uint64_t part_number = 1;

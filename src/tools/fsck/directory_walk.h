@@ -49,6 +49,8 @@ class DirectoryWalk {
   struct LinkedInode {
     RecordValue record;
     Inode inode;
+    // The root of another project in a snapshot, which lacks its state and its entries.
+    bool is_nested_root = false;
   };
   using ReportProblem = std::function<void(ProblemType, const PathNode&, std::string description)>;
 
@@ -78,6 +80,9 @@ class DirectoryWalk {
   Task<Result<std::optional<DirectoryState>>> ReadState(const Link& directory);
   // Reads the bucket again. Returns false if a node has removed the entry or its snapshot.
   Task<Result<bool>> MayStillBeLinked(const Link& link);
+  // Whether a node has removed `directory` of the live tree. `remove-tree` frees its buckets and
+  // files without changing their records.
+  Task<Result<bool>> IsRemoved(const PathNode& directory);
 
  private:
   struct Directory {

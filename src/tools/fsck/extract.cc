@@ -118,6 +118,10 @@ class Extraction {
     if (!linked || (!S_ISDIR(linked->inode.mode) && !IsSelected(path))) {
       co_return Status();
     }
+    if (linked->is_nested_root) {
+      ReportFailure(path, "it is another project, whose files the snapshot lacks");
+      co_return Status();
+    }
     co_return co_await ExtractInode(path, link, linked->inode);
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/closed_journal.h"
 #include "format/rebuild_marks.h"
 #include "format/version_records.h"
 
@@ -91,7 +92,11 @@ Task<Result<Bytes>> SnapshotReader::ReadCopiedBody(RecordAddress address, Versio
 }
 
 Task<Result<Bytes>> SnapshotReader::GetSnapshotBody(Bytes body, uint32_t epoch) {
-  if (const std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+  if (std::optional<Inode> inode = DecodeBody<Inode>(body)) {
+    if (inode->writer != kNoIncarnation && !inode->has_lost_writes) {
+      CO_ASSIGN_OR_RETURN(const auto journal, co_await reader_.ReadJournal(inode->writer));
+      inode->has_lost_writes = WasClosedAtCut(journal, epoch);
+    }
     co_return EncodeBody(GetSnapshotFields(*inode));
   }
   if (HasType<Tombstone>(body) && !IsSeal(body)) {

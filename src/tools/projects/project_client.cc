@@ -114,12 +114,20 @@ Result<std::vector<ProjectInfo>> ListMountedProjects(ListRequest request) {
   ASSIGN_OR_RETURN(const std::vector<std::string> mount_points, FindMountPoints());
   std::set<std::array<uint8_t, 16>> volumes;
   std::vector<ProjectInfo> projects;
+  Status last_refusal;
   for (const std::string& mount_point : mount_points) {
-    ASSIGN_OR_RETURN(ProjectList list, ListProjects(mount_point, request));
-    if (volumes.insert(list.volume_uuid).second) {
-      std::ranges::move(list.projects, std::back_inserter(projects));
+    Result<ProjectList> list = ListProjects(mount_point, request);
+    // A bind mount can show a file or a snapshot.
+    if (HasErrorCode(list, ENOTDIR) || HasErrorCode(list, EINVAL)) {
+      last_refusal = tl::unexpected(list.error());
+      continue;
+    }
+    RETURN_IF_ERROR(list);
+    if (volumes.insert(list->volume_uuid).second) {
+      std::ranges::move(list->projects, std::back_inserter(projects));
     }
   }
+  RETURN_IF_ERROR(volumes.empty() ? last_refusal : Status());
   return projects;
 }
 

@@ -19,8 +19,6 @@
 namespace diskbound {
 namespace {
 
-constexpr const char* kAccessAclName = "system.posix_acl_access";
-constexpr const char* kDefaultAclName = "system.posix_acl_default";
 constexpr timespec kIncompleteTime = {0, repair_protocol::kIncompleteAccessTime};
 constexpr timespec kLostInodeTime = {0, repair_protocol::kLostInodeAccessTime};
 
@@ -39,12 +37,9 @@ mode_t RestrictModeToAcl(mode_t mode, std::string_view acl) {
   const mode_t mask = (mode & S_IRWXG) >> 3;
   mode_t group = mask;
   mode_t others = mode & S_IRWXO;
-  posix_acl_xattr_entry entry{};
-  for (size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof(entry) <= acl.size();
-       offset += sizeof(entry)) {
-    std::memcpy(&entry, &acl[offset], sizeof(entry));
-    const int tag = le16toh(entry.e_tag);
-    const mode_t permissions = le16toh(entry.e_perm) & mask;
+  for (const AclItem& item : DecodeAclItems(acl)) {
+    const int tag = item.tag;
+    const mode_t permissions = item.permissions & mask;
     if (tag == ACL_USER || tag == ACL_GROUP_OBJ) {
       group &= permissions;
     }
@@ -71,6 +66,24 @@ Status ApplyExtendedAttributes(const std::string& path, const CopiedAttributes& 
 }
 
 }  // namespace
+
+std::vector<AclItem> DecodeAclItems(std::string_view acl) {
+  std::vector<AclItem> items;
+  posix_acl_xattr_entry entry{};
+  for (size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof(entry) <= acl.size();
+       offset += sizeof(entry)) {
+    std::memcpy(&entry, &acl[offset], sizeof(entry));
+    items.push_back({le16toh(entry.e_tag), le16toh(entry.e_perm), le32toh(entry.e_id)});
+  }
+  return items;
+}
+
+Result<std::string> ReadAccessAcl(const OwnedDescriptor& file) {
+  const std::string path = file.GetPath();
+  Result<std::string> acl =
+      ReadCallOutput(std::bind_front(getxattr, path.c_str(), kAccessAclName), "read the ACL");
+  return HasErrorCode(acl, ENODATA) || HasErrorCode(acl, EOPNOTSUPP) ? "" : std::move(acl);
+}
 
 Result<std::vector<std::string>> ListAttributeNames(const std::string& path) {
   const Result<std::string> names =

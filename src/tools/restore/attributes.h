@@ -16,6 +16,21 @@ struct CopiedAttributes {
   std::string link_target;
 };
 
+struct AclItem {
+  // The constants of linux/posix_acl.h.
+  int tag = 0;
+  mode_t permissions = 0;
+  uint32_t id = 0;
+};
+
+inline constexpr const char* kAccessAclName = "system.posix_acl_access";
+inline constexpr const char* kDefaultAclName = "system.posix_acl_default";
+
+// `acl` is the value of one of those two extended attributes, or empty.
+std::vector<AclItem> DecodeAclItems(std::string_view acl);
+// Returns the empty string if `file` has none.
+Result<std::string> ReadAccessAcl(const OwnedDescriptor& file);
+
 Result<std::vector<std::string>> ListAttributeNames(const std::string& path);
 
 // `status` is that of `file`.

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "tools/restore/source_file.h"
+#include "tools/restore/exposure.h"
 
 namespace diskbound {
 
@@ -19,6 +19,7 @@ struct DirectoryPair {
   OwnedDescriptor target;
   // This restore has created `target`, so its entries are probably missing.
   bool is_new = false;
+  Exposure exposure = Exposure::kNone;
   std::atomic<bool> has_failure = false;
   std::atomic<bool> has_deferred_links = false;
 

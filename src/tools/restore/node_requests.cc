@@ -10,6 +10,8 @@
 namespace diskbound {
 namespace {
 
+constexpr const char* kLostWritesName = "user.diskbound.lost_writes";
+
 // A name that this truncates is still too long for the node.
 repair_protocol::Text EncodeEntryName(const std::string& name) {
   repair_protocol::Text text{};
@@ -28,7 +30,7 @@ tl::unexpected<Error> MakeDamagedAttachmentError() {
 tl::unexpected<Error> MakeLostWritesError(std::string_view subject) {
   return MakeError(EIO,
                    "{} may have lost unsynced writes; delete it, or accept its contents with "
-                   "setfattr -x {} FILE, and repeat the restore",
+                   "setfattr -x {} FILE (from a snapshot, with cp), and repeat the restore",
                    subject, kLostWritesName);
 }
 
@@ -75,15 +77,26 @@ Status CheckDirectoryIsIntact(int directory) {
   return {};
 }
 
-Status CheckSourceHasNoLostWrites(const OwnedDescriptor& source) {
-  if (fgetxattr(source.Get(), kLostWritesName, nullptr, 0) >= 0) {
-    return MakeLostWritesError("its source");
+Result<bool> HasLostWrites(const OwnedDescriptor& file) {
+  if (getxattr(file.GetPath().c_str(), kLostWritesName, nullptr, 0) >= 0) {
+    return true;
   }
   // ENOENT and ESTALE: a peer has deleted it.
   if (errno == ENODATA || errno == EOPNOTSUPP || errno == ENOENT || errno == ESTALE) {
-    return {};
+    return false;
   }
   return MakeCallError("check for lost writes");
+}
+
+Status MarkLostWrites(const OwnedDescriptor& file) {
+  constexpr std::string_view kValue = "restore";
+  return CheckCall(
+      setxattr(file.GetPath().c_str(), kLostWritesName, kValue.data(), kValue.size(), 0),
+      "mark it");
+}
+
+Status ClearLostWrites(const OwnedDescriptor& file) {
+  return CheckCall(removexattr(file.GetPath().c_str(), kLostWritesName), "clear its mark");
 }
 
 }  // namespace diskbound

@@ -7,8 +7,6 @@
 
 namespace diskbound {
 
-inline constexpr const char* kLostWritesName = "user.diskbound.lost_writes";
-
 // Describes a file in the state kDamagedAttachment, and its remedy.
 tl::unexpected<Error> MakeDamagedAttachmentError();
 
@@ -25,6 +23,9 @@ Result<repair_protocol::EntryState> RequestVerification(int directory, const std
 Status CheckDirectoryIsIntact(int directory);
 
 // `source` must be open for reading, and can be on any filesystem.
-Status CheckSourceHasNoLostWrites(const OwnedDescriptor& source);
+// These three read, set and clear the mark of lost writes.
+Result<bool> HasLostWrites(const OwnedDescriptor& file);
+Status MarkLostWrites(const OwnedDescriptor& file);
+Status ClearLostWrites(const OwnedDescriptor& file);
 
 }  // namespace diskbound

@@ -1,6 +1,8 @@
 #include "tools/restore/pending_copy.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -9,14 +11,36 @@
 namespace diskbound {
 namespace {
 
-constexpr std::string_view kTemporaryPrefix = ".diskbound-restore-";
 constexpr size_t kTemporaryDigitCount = 16;
 
-bool IsTemporaryName(std::string_view name) {
-  return name.starts_with(kTemporaryPrefix) &&
-         name.size() == kTemporaryPrefix.size() + kTemporaryDigitCount &&
-         name.find_first_not_of("0123456789abcdef", kTemporaryPrefix.size()) ==
-             std::string_view::npos;
+bool IsTemporaryName(std::string_view name, std::string_view prefix) {
+  return name.starts_with(prefix) && name.size() == prefix.size() + kTemporaryDigitCount &&
+         name.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos;
+}
+
+bool IsAppendOnly(const OwnedDescriptor& directory) {
+  int flags = 0;
+  return ioctl(directory.Get(), FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_APPEND_FL) != 0;
+}
+
+// Returns `directory` or its nearest ancestor in which a name can be renamed and removed.
+Result<OwnedDescriptor> OpenTemporaryDirectory(int directory) {
+  Result<OwnedDescriptor> current =
+      OpenDescriptor(directory, ".", O_RDONLY | O_DIRECTORY, "open its directory");
+  if (HasErrorCode(current, EACCES)) {
+    return OpenDescriptor(directory, ".", O_PATH, "open its directory");
+  }
+  while (current && IsAppendOnly(*current)) {
+    ASSIGN_OR_RETURN(const struct stat status, current->ReadStatus());
+    current = OpenDescriptor(current->Get(), "..", O_RDONLY | O_DIRECTORY, "open an ancestor");
+    const Result<struct stat> parent = current.and_then(&OwnedDescriptor::ReadStatus);
+    if (!parent || parent->st_dev != status.st_dev || parent->st_ino == status.st_ino) {
+      return MakeError(EPERM,
+                       "its directory is append-only, and no ancestor can hold the temporary copy; "
+                       "run `chattr -a` on the directory");
+    }
+  }
+  return current;
 }
 
 // Keeps a regular file and a directory with entries, since no restore has created those.
@@ -32,26 +56,28 @@ void RemoveTemporaryName(int directory, const std::string& name) {
 
 PendingCopy::~PendingCopy() {
   if (!temporary_name_.empty()) {
-    RemoveTemporaryName(directory_, temporary_name_);
+    RemoveTemporaryName(temporary_directory_.Get(), temporary_name_);
   }
 }
 
 Status PendingCopy::CreateUnderTemporaryName(const CopiedAttributes& attributes) {
+  ASSIGN_OR_RETURN(temporary_directory_, OpenTemporaryDirectory(directory_));
+  const int directory = temporary_directory_.Get();
   thread_local std::random_device random;
-  const std::string name = fmt::format("{}{:08x}{:08x}", kTemporaryPrefix, random(), random());
+  const std::string name = fmt::format("{}{:08x}{:08x}", prefix_, random(), random());
   const struct stat& source = attributes.status;
   int result = 0;
   if (S_ISDIR(source.st_mode)) {
-    result = mkdirat(directory_, name.c_str(), S_IRWXU);
+    result = mkdirat(directory, name.c_str(), S_IRWXU);
   } else if (S_ISLNK(source.st_mode)) {
-    result = symlinkat(attributes.link_target.c_str(), directory_, name.c_str());
+    result = symlinkat(attributes.link_target.c_str(), directory, name.c_str());
   } else {
-    result = mknodat(directory_, name.c_str(), source.st_mode & S_IFMT, source.st_rdev);
+    result = mknodat(directory, name.c_str(), source.st_mode & S_IFMT, source.st_rdev);
   }
   RETURN_IF_ERROR(CheckCall(result, "create the copy"));
   temporary_name_ = name;
   ASSIGN_OR_RETURN(descriptor_,
-                   OpenDescriptor(directory_, name, O_PATH | O_NOFOLLOW, "open the copy"));
+                   OpenDescriptor(directory, name, O_PATH | O_NOFOLLOW, "open the copy"));
   return {};
 }
 
@@ -100,9 +126,9 @@ Status PendingCopy::Publish(const std::string& name) {
   if (temporary_name_.empty()) {
     return AddLink(descriptor_, directory_, name);
   }
-  RETURN_IF_ERROR(CheckCall(
-      renameat2(directory_, temporary_name_.c_str(), directory_, name.c_str(), RENAME_NOREPLACE),
-      "rename the copy"));
+  RETURN_IF_ERROR(CheckCall(renameat2(temporary_directory_.Get(), temporary_name_.c_str(),
+                                      directory_, name.c_str(), RENAME_NOREPLACE),
+                            "rename the copy"));
   temporary_name_.clear();
   return {};
 }
@@ -110,7 +136,8 @@ Status PendingCopy::Publish(const std::string& name) {
 bool PendingCopy::WasRemoved() const {
   struct stat status{};
   return !temporary_name_.empty() &&
-         fstatat(directory_, temporary_name_.c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0 &&
+         fstatat(temporary_directory_.Get(), temporary_name_.c_str(), &status,
+                 AT_SYMLINK_NOFOLLOW) < 0 &&
          errno == ENOENT;
 }
 
@@ -120,14 +147,14 @@ Status AddLink(const OwnedDescriptor& file, int directory, const std::string& na
                    "link the copy");
 }
 
-Status RemoveAbandonedCopies(int directory) {
+Status RemoveAbandonedCopies(int directory, std::string_view prefix) {
   ASSIGN_OR_RETURN(NameReader reader, NameReader::Open(directory, "list the target"));
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<std::string> name, reader.ReadName());
     if (!name) {
       return {};
     }
-    if (IsTemporaryName(*name)) {
+    if (IsTemporaryName(*name, prefix)) {
       RemoveTemporaryName(directory, *name);
     }
   }

@@ -5,11 +5,17 @@
 
 namespace diskbound {
 
-// A regular file is created with O_TMPFILE. The other types need a temporary name.
+// Of temporary names. A backup can contain those of a restore, which a receive must keep.
+inline constexpr std::string_view kRestorePrefix = ".diskbound-restore-";
+inline constexpr std::string_view kReceivePrefix = ".diskbound-receive-";
+
+// A regular file is created with O_TMPFILE. The other types need a temporary name, which an
+// append-only directory leaves to an ancestor.
 class PendingCopy {
  public:
   // The descriptor `directory` must outlive the object.
-  explicit PendingCopy(int directory) : directory_(directory) {}
+  explicit PendingCopy(int directory, std::string_view prefix = kRestorePrefix)
+      : directory_(directory), prefix_(prefix) {}
   PendingCopy(const PendingCopy&) = delete;
   PendingCopy& operator=(const PendingCopy&) = delete;
   ~PendingCopy();
@@ -31,14 +37,16 @@ class PendingCopy {
   Status CreateUnderTemporaryName(const CopiedAttributes& attributes);
 
   int directory_;
+  std::string_view prefix_;
   OwnedDescriptor descriptor_;
+  OwnedDescriptor temporary_directory_;
   std::string temporary_name_;
 };
 
 // Gives `file` a further name. Fails with EEXIST if that exists.
 Status AddLink(const OwnedDescriptor& file, int directory, const std::string& name);
 
-// Removes the temporary names that a killed restore has left in `directory`.
-Status RemoveAbandonedCopies(int directory);
+// Removes the temporary names that a killed process has left in `directory`.
+Status RemoveAbandonedCopies(int directory, std::string_view prefix = kRestorePrefix);
 
 }  // namespace diskbound

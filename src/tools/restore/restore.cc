@@ -28,6 +28,16 @@ Status CheckTargetIsOutsideSource(const RestoreOptions& options) {
   return {};
 }
 
+// For an entry of an exposed directory.
+Status CheckNeedsNoCopy(TargetEntry& target) {
+  RETURN_IF_ERROR(target.Verify());
+  return !target.NeedsCopy()
+             ? Status()
+             : MakeError(EPERM,
+                         "a directory above it admits users whom its source does not; give that "
+                         "directory the source's owner, group, mode and ACL, or rename it");
+}
+
 // Walks the tree, then restores the files that have several names, and then completes their
 // directories. Only the list of all its names tells whether such a file has a copy already.
 class TreeRestore {
@@ -171,10 +181,11 @@ class TreeRestore {
     ASSIGN_OR_RETURN(roots_.target_status, roots_.target.ReadStatus());
     ASSIGN_OR_RETURN(std::unique_ptr<DirectoryPair> root, roots_.OpenPath(""));
     root->is_new = is_new;
-    return QueueDirectory(std::move(root));
+    return QueueDirectory(std::move(root), std::nullopt);
   }
 
-  Status QueueDirectory(std::unique_ptr<DirectoryPair> pair) {
+  Status QueueDirectory(std::unique_ptr<DirectoryPair> pair, std::optional<Exposure> parent) {
+    ASSIGN_OR_RETURN(pair->exposure, FindExposure(pair->source, pair->target, parent, options_));
     if (!pair->is_new) {
       const int target = pair->target.Get();
       pair->has_failure = !CheckOutcome(pair->path, CheckDirectoryIsIntact(target).and_then([&] {
@@ -231,6 +242,9 @@ class TreeRestore {
     ASSIGN_OR_RETURN(SourceFile source,
                      SourceFile::Open(parent.source.descriptor.Get(), target.name));
     const bool is_directory = S_ISDIR(source.status.st_mode);
+    if (parent.exposure == Exposure::kExposed) {
+      RETURN_IF_ERROR(CheckNeedsNoCopy(target));
+    }
     if (!is_directory && source.status.st_nlink > 1) {
       parent.has_deferred_links = true;
       return Defer(linked_files_, source, target.path);
@@ -239,7 +253,7 @@ class TreeRestore {
     if (is_directory && is_target) {
       return MakeError(EINVAL, "its source is TARGET itself");
     }
-    if (!parent.is_new) {
+    if (!parent.is_new && parent.exposure != Exposure::kExposed) {
       RETURN_IF_ERROR(target.Verify());
     }
     ASSIGN_OR_RETURN(const auto copy, restorer_.RestoreByCopy(source, target));
@@ -256,7 +270,7 @@ class TreeRestore {
       return {};
     }
     ASSIGN_OR_RETURN(pair->target, std::move(opened));
-    return QueueDirectory(std::move(pair));
+    return QueueDirectory(std::move(pair), parent.exposure);
   }
 
   void RestoreLinkedFile(const std::vector<std::string>& paths) {

@@ -71,7 +71,10 @@ Status SourceFile::CopyData(const OwnedDescriptor& copy,
   }
   ASSIGN_OR_RETURN(const struct stat current, input.ReadStatus());
   // Follows the reads, because they can have waited for the takeover of a failed writer.
-  RETURN_IF_ERROR(CheckSourceHasNoLostWrites(input));
+  ASSIGN_OR_RETURN(const bool has_lost_writes, HasLostWrites(input));
+  if (has_lost_writes) {
+    return MakeLostWritesError("its source");
+  }
   const bool is_unchanged = current.st_size == status.st_size &&
                             AreTimesEqual(current.st_mtim, status.st_mtim) &&
                             AreTimesEqual(current.st_ctim, status.st_ctim);

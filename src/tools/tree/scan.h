@@ -16,8 +16,9 @@ struct ScanCallbacks {
   std::function<void()> report_progress;
 };
 
-// Follows no symbolic link below `root`, and enters no other mount. Omits what is removed during
-// the scan. Fails if `root` cannot be listed.
+// Follows no symbolic link below `root`, and enters no other mount. Follows a directory that is
+// renamed within its parent, and omits what is removed during the scan. Fails if `root` cannot be
+// listed.
 Status ScanTree(const std::string& root, const ScanCallbacks& callbacks);
 
 }  // namespace diskbound

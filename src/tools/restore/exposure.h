@@ -1,0 +1,22 @@
+// Decides whether an existing directory would show the copies in it to users who cannot reach their
+// sources.
+#pragma once
+
+#include "tools/restore/source_file.h"
+
+namespace diskbound {
+
+enum class Exposure : uint8_t {
+  kNone,
+  // The directory or an ancestor admits a user whom its source does not.
+  kExposed,
+  // The directory or an ancestor admits only its owner, so the directories below do not matter.
+  kOwnerOnly,
+};
+
+// `parent` is the result for the parent of `target`, or nothing if the user has named `target`.
+// Then only its owner counts.
+Result<Exposure> FindExposure(const SourceFile& source, const OwnedDescriptor& target,
+                              std::optional<Exposure> parent, const RestoreOptions& options);
+
+}  // namespace diskbound

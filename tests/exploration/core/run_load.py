@@ -315,6 +315,8 @@ def parse_options():
     parser.add_argument("-o", "--mount-options", default="")
     parser.set_defaults(control=False, verbose=False, min_lease_seconds=0)
     options = parser.parse_args()
+    if "power_loss" in options.faults and options.concurrent_faults > 1:
+        parser.error("power_loss needs --concurrent-faults 1")
     options.timeout = options.seconds + 240
     return options
 

@@ -39,10 +39,11 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(binary: Path, node_count: int) -> Iterator[Cluster]:
+def start_cluster(binary: Path, node_count: int, mount_options: str) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory() as parent:
         directory = Path(parent) / "cluster"
         options = f"--nodes {node_count} --memory --size 100G --profile modest".split()
+        options += ["--mount-options", mount_options] if mount_options else []
         subprocess.check_output([binary, "cluster", "up", "--directory", directory, *options])
         try:
             paths = [directory / f"mnt/{index}/file" for index in range(node_count)]
@@ -196,11 +197,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", nargs="+", type=Path, metavar="BINARY")
     parser.add_argument("--loads", nargs="+", choices=LOADS, default=LOADS, metavar="LOAD")
+    parser.add_argument("-o", "--mount-options", default="", help="such as size_suspension=on")
     arguments = parser.parse_args()
     for name in arguments.loads:
         node_count, measure_load = LOADS[name]
         for binary in arguments.binaries:
-            with start_cluster(binary, node_count) as cluster:
+            with start_cluster(binary, node_count, arguments.mount_options) as cluster:
                 print(f"{name:22} {binary}: {measure_load(cluster)}", flush=True)
 
 

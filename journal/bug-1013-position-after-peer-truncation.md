@@ -6,4 +6,4 @@
 - **Fix.** Any writable handle does.
 - **Test.** `regression.1013.file_with_pages`, which fails on 653f0d1. `AppendDuringAShrinkInvalidatesTheLastPage` needs a shrink that a page read starts, and now opens its writers after the truncation.
 - **Cost.** A peer's truncation makes such a node hold the inode lock during a shrink, and with an `O_RDWR` handle take the write lock.
-- **Left,** by reading: the node's first writable descriptor is opened after the truncation, without `O_APPEND`. Bug 225 has the similar case of `O_WRONLY`.
+- **Later.** A first writable descriptor that was opened after the truncation still had the old size. Since [bug 2561](bug-2561-size-after-peer-truncation.md), every push lowers it.

@@ -24,3 +24,4 @@
 - **Tests.** `KernelShrinkTest.LookupBeforeTheFirstReadableOpenZeroesNoData` shows the loss with the mutant `lookup_size_without_reader`. `regression.1016.size_of_file_without_readable_handle` shows the lookup's change on 0.3.2.
 - **Cost.** Helper calls at the first `stat` after a peer has changed the size. It took 446, 372 and 633 µs, against 210, 342 and 444 µs on 0.3.2.
   Publishing a 32 KiB tile took 1.5, 1.1 and 1.2 ms, against 1.5, 1.5 and 1.3 ms. (Medians of three alternating runs on a busy 32-core machine, with the disk server in memory and no added latency.)
+- **Replaced.** overlayfs copied the old size, so replies for closed files have the true size again, and an open does wait for the thread: see [bug 2551](bug-2551-overlay-uses-old-size.md).

@@ -115,7 +115,9 @@ void DefineMount(CLI::App& application) {
           "not answer; default: no limit), read_leases=on|off (whether a recent heartbeat "
           "lets the node answer from memory; default: off), "
           "call_counters=on|off (whether perf events let a path walk take one round trip; "
-          "default: on), data_cache=SIZE (memory for file data; default: 128MiB), "
+          "default: on), size_suspension=on|off (whether peers may extend a file that this node "
+          "only reads without waiting for it, which makes FIONREAD wrong; default: off), "
+          "data_cache=SIZE (memory for file data; default: 128MiB), "
           "allow_unsupported_host (mount a SCSI LUN although the host check fails)")
       ->type_name("LIST")
       ->allow_extra_args(false);

@@ -64,6 +64,7 @@ class KernelSimulation {
                            .try_emplace(client.node_index, *node.process, *node.filesystem, entry_,
                                         random_.ChooseValue<Duration>({20us, 1ms, 10ms}))
                            .first->second;
+      client.kernel->GetCache().SetSizeSuspension(client.node_index % 2 == 0);
     }
     return {};
   }

@@ -60,7 +60,7 @@ def check_size_of_file_without_readable_handle(cluster):
     descriptor = os.open(f"{node}/log", os.O_PATH)
     write_file(f"{peer}/log", b"er", "ab")
     os.open(f"{node}/log", os.O_PATH)
-    expect_equal(get_cached_size(descriptor), 3, "the kernel's size after a lookup")
+    expect_equal(get_cached_size(descriptor), 5, "the kernel's size after a lookup")
     expect_equal(os.stat(f"{node}/log").st_size, 5, "st_size after the append")
     os.truncate(f"{peer}/log", 1)
     expect_equal(os.stat(f"{node}/log").st_size, 1, "st_size after the truncation")

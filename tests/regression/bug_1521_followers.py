@@ -1,4 +1,4 @@
-"""A follower must not delay a writer, and must answer as if it had received every push."""
+"""With size_suspension=on, a follower delays no writer, and answers as if it got every push."""
 
 import ctypes
 import fcntl
@@ -95,7 +95,9 @@ def append_records(descriptor, count=WARMUP_WRITE_COUNT):
 
 def start_follower(cluster, lease_seconds=20):
     """Returns the writer's path and descriptor, and the follower's client and descriptor."""
-    writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=lease_seconds)
+    writer, reader = cluster.start_nodes(
+        "writer", "reader", mount_options="size_suspension=on", lease_seconds=lease_seconds
+    )
     path = f"{writer}/file"
     write_file(path, RECORD)
     client = cluster.start_client()
@@ -297,9 +299,11 @@ def compare_sizes(path, counter_path, methods):
     return check_count, failures
 
 
-@register_case("seek", "pages", "mixed", "cached")
+@register_case("seek", "pages", "mixed", "cached", "mixed_without_suspension")
 def check_followers_beside_appends(cluster, variant):
-    writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=20)
+    variant, _, suffix = variant.partition("_")
+    options = "" if suffix else "size_suspension=on"
+    writer, reader = cluster.start_nodes("writer", "reader", mount_options=options, lease_seconds=20)
     methods = {
         "seek": ("seek", "aio"),
         "cached": ("cached", "pread"),

@@ -12,42 +12,20 @@ namespace {
 
 int64_t GetNativeCallNumber([[maybe_unused]] int64_t i386_number) {
 #ifdef __x86_64__
-  static constexpr auto kNumbers =
-      std::to_array<std::pair<int64_t, int64_t>>({{3, SYS_read},
-                                                  {4, SYS_write},
-                                                  {5, SYS_open},
-                                                  {8, SYS_creat},
-                                                  {9, SYS_link},
-                                                  {10, SYS_unlink},
-                                                  {11, SYS_execve},
-                                                  {12, SYS_chdir},
-                                                  {36, SYS_sync},
-                                                  {38, SYS_rename},
-                                                  {54, SYS_ioctl},
-                                                  {133, SYS_fchdir},
-                                                  {145, SYS_readv},
-                                                  {146, SYS_writev},
-                                                  {180, SYS_pread64},
-                                                  {181, SYS_pwrite64},
-                                                  {187, SYS_sendfile},
-                                                  {239, SYS_sendfile},
-                                                  {248, SYS_io_submit},
-                                                  {295, SYS_openat},
-                                                  {301, SYS_unlinkat},
-                                                  {302, SYS_renameat},
-                                                  {303, SYS_linkat},
-                                                  {313, SYS_splice},
-                                                  {324, SYS_fallocate},
-                                                  {333, SYS_preadv},
-                                                  {334, SYS_pwritev},
-                                                  {350, SYS_finit_module},
-                                                  {353, SYS_renameat2},
-                                                  {358, SYS_execveat},
-                                                  {377, SYS_copy_file_range},
-                                                  {378, SYS_preadv2},
-                                                  {379, SYS_pwritev2},
-                                                  {426, SYS_io_uring_enter},
-                                                  {437, SYS_openat2}});
+  static constexpr auto kNumbers = std::to_array<std::pair<int64_t, int64_t>>(
+      {{3, SYS_read},        {4, SYS_write},      {5, SYS_open},
+       {8, SYS_creat},       {9, SYS_link},       {10, SYS_unlink},
+       {11, SYS_execve},     {12, SYS_chdir},     {36, SYS_sync},
+       {38, SYS_rename},     {54, SYS_ioctl},     {55, SYS_fcntl},
+       {133, SYS_fchdir},    {145, SYS_readv},    {146, SYS_writev},
+       {180, SYS_pread64},   {181, SYS_pwrite64}, {187, SYS_sendfile},
+       {221, SYS_fcntl},     {239, SYS_sendfile}, {248, SYS_io_submit},
+       {295, SYS_openat},    {301, SYS_unlinkat}, {302, SYS_renameat},
+       {303, SYS_linkat},    {313, SYS_splice},   {324, SYS_fallocate},
+       {333, SYS_preadv},    {334, SYS_pwritev},  {350, SYS_finit_module},
+       {353, SYS_renameat2}, {358, SYS_execveat}, {377, SYS_copy_file_range},
+       {378, SYS_preadv2},   {379, SYS_pwritev2}, {426, SYS_io_uring_enter},
+       {437, SYS_openat2}});
   for (const auto& [number, native_number] : kNumbers) {
     if (number == i386_number) {
       return native_number;

@@ -31,13 +31,16 @@ Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& en
   co_return MakeError(EINTR);
 }
 
-// A lookup is the only request of a statx(2) that accepts cached attributes.
+// A lookup is the only request of a statx(2) that accepts cached attributes. A 32-bit open(2)
+// compares the kernel's size with 2 GiB before it sends OPEN.
 Task<uint64_t> PrepareReplySize(Request& request, KernelInode inode, uint64_t size) {
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
-  if (mount.kernel_cache.IsFollowed(inode) &&
-      (co_await ReadSystemCall(mount.workers, thread_id)).ReadsCachedAttributes()) {
-    co_return co_await mount.kernel_cache.PrepareExactLookupSize(inode, thread_id, size);
+  if (mount.kernel_cache.MayHaveRaisedSize(inode)) {
+    const SystemCall call = co_await ReadSystemCall(mount.workers, thread_id);
+    if (call.ReadsCachedAttributes() || (call.has_32_bit_pointers && call.GetOpenFlags())) {
+      co_return co_await mount.kernel_cache.PrepareExactLookupSize(inode, thread_id, size);
+    }
   }
   co_return co_await mount.kernel_cache.PrepareLookupSize(inode, thread_id, size);
 }

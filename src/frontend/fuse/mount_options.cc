@@ -27,6 +27,7 @@ constexpr std::string_view kNodeNamePrefix = "node_name=";
 constexpr std::string_view kIoTimeoutPrefix = "io_timeout=";
 constexpr std::string_view kReadLeasesPrefix = "read_leases=";
 constexpr std::string_view kCallCountersPrefix = "call_counters=";
+constexpr std::string_view kSizeSuspensionPrefix = "size_suspension=";
 constexpr std::string_view kDataCachePrefix = "data_cache=";
 
 Result<std::chrono::nanoseconds> ParseIoTimeout(const std::string& text) {
@@ -90,12 +91,13 @@ Status ApplyGenericOption(const std::string& item, MountOptions& options) {
                      "every mount has noatime",
                      item);
   } else if (!IsIgnoredOption(item)) {
-    return MakeError(
-        EINVAL,
-        "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}on|off, {}SIZE "
-        "or one of: {}, allow_unsupported_host",
-        item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix, kCallCountersPrefix,
-        kDataCachePrefix, fmt::join(kKernelOptions, ", "));
+    return MakeError(EINVAL,
+                     "unknown mount option '{}'; expected {}NAME, {}DURATION, {}on|off, {}on|off, "
+                     "{}on|off, {}SIZE "
+                     "or one of: {}, allow_unsupported_host",
+                     item, kNodeNamePrefix, kIoTimeoutPrefix, kReadLeasesPrefix,
+                     kCallCountersPrefix, kSizeSuspensionPrefix, kDataCachePrefix,
+                     fmt::join(kKernelOptions, ", "));
   }
   return {};
 }
@@ -119,6 +121,8 @@ Status ApplyMountOption(const std::string& item, MountOptions& options) {
     ASSIGN_OR_RETURN(options.uses_read_leases, ParseSwitch(item));
   } else if (item.starts_with(kCallCountersPrefix)) {
     ASSIGN_OR_RETURN(options.uses_call_counters, ParseSwitch(item));
+  } else if (item.starts_with(kSizeSuspensionPrefix)) {
+    ASSIGN_OR_RETURN(options.suspends_sizes, ParseSwitch(item));
   } else if (item.starts_with(kDataCachePrefix)) {
     ASSIGN_OR_RETURN(options.data_cache_bytes,
                      ParseDataCacheSize(item.substr(kDataCachePrefix.size())));
@@ -173,6 +177,9 @@ std::string FormatMountOptions(const MountOptions& options) {
   }
   if (!options.uses_call_counters) {
     items.push_back(fmt::format("{}off", kCallCountersPrefix));
+  }
+  if (options.suspends_sizes) {
+    items.push_back(fmt::format("{}on", kSizeSuspensionPrefix));
   }
   if (options.data_cache_bytes != defaults.data_cache_bytes) {
     items.push_back(fmt::format("{}{}", kDataCachePrefix, options.data_cache_bytes));

@@ -26,6 +26,10 @@ struct MountOptions {
   // Lets a path walk take one round trip at any depth. Turn it off in a guest under multithreaded
   // emulation, which the tracepoints can hang (journal/path-walks.md).
   bool uses_call_counters = true;
+  // Lets a peer extend a file that this node only reads without a commit and a push per write. Off,
+  // because FIONREAD and a descriptor's cached statx(2) are then wrong; turn it on where readers of
+  // growing files use neither (journal/bug-1901-follower-sizes.md).
+  bool suspends_sizes = false;
   size_t data_cache_bytes = kDefaultDataCacheBytes;
   // Mounts a SCSI LUN although CheckHost fails. Off, because the guarantees then do not hold; turn
   // it on only for trials and rescues (journal/host-check.md).

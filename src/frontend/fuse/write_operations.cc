@@ -23,7 +23,7 @@ Task<Status> WriteAndReply(Request& request, KernelWrite write, std::span<const 
     if (status && (write.kind == KernelWrite::Kind::kAppend ||
                    (write.kind == KernelWrite::Kind::kPossibleAppend &&
                     request.GetMount().write_positions.MayHaveAppender(write.handle)))) {
-      co_await request.GetMount().kernel_cache.RecordAppend(write.handle);
+      request.GetMount().kernel_cache.RecordAppend(write.handle);
     }
     co_return status;
   };

@@ -50,6 +50,9 @@ class KernelCache final : public CacheHooks {
   KernelCache(Runtime& runtime, Filesystem& filesystem, Kernel& kernel)
       : runtime_(runtime), filesystem_(filesystem), kernel_(kernel) {}
 
+  // See MountOptions::suspends_sizes.
+  void SetSizeSuspension(bool is_enabled) { suspends_sizes_ = is_enabled; }
+
   // Runs `open`, which calls Filesystem::Open with `flags`, and makes the kernel's size current.
   // `flags` lacks O_TRUNC, for which the kernel sends a truncation.
   Task<Result<FileHandle>> RunOpen(KernelInode inode, int flags, Operation<FileHandle> open);
@@ -97,13 +100,13 @@ class KernelCache final : public CacheHooks {
   // For a part of the kernel that uses the size of an open file without a request, as a loop device
   // does. Ends a suspension of the size, and allows none until the last handle is released.
   Task<Status> RequireExactSize(KernelInode inode);
-  // Whether the size of `inode` is suspended, or pushes have begun that can lead to that.
-  [[nodiscard]] bool IsFollowed(KernelInode inode) const;
-  // Like PrepareLookupSize, for a caller that reads the kernel's size after the reply. Ends a
-  // suspension of that size, and delays the next until then. May wait for peers.
+  // Whether the size of `inode` has expired or is suspended, or a suspension may be starting.
+  [[nodiscard]] bool MayHaveRaisedSize(KernelInode inode) const;
+  // Like PrepareLookupSize, for a caller that reads the kernel's size after the reply. Lowers such
+  // a size, and delays the next suspension until then. May wait for peers.
   Task<uint64_t> PrepareExactLookupSize(KernelInode inode, pid_t thread_id, uint64_t size);
-  // Returns the start of an fcntl(2) lock, which the kernel may have derived from a suspended size.
-  Task<Result<int64_t>> ResolveLockOffset(KernelInode inode, int64_t offset);
+  // If the kernel has derived `offset` from a suspended size, returns its distance from that size.
+  [[nodiscard]] std::optional<int64_t> FindOffsetFromEnd(KernelInode inode, int64_t offset) const;
   [[nodiscard]] SizeBounds GetSizeBounds(KernelInode inode) { return GetEntry(inode).bounds; }
   // Must be called at the arrival of each WRITE other than writeback. Returns the bounds of its
   // offset if it is the first request of an append.
@@ -120,8 +123,7 @@ class KernelCache final : public CacheHooks {
   // Runs `change`, which applies `write`.
   Task<Status> RunWrite(KernelWrite write, Operation<void> change);
   // For the `change` of an append through `handle`, which may have been opened without O_APPEND.
-  // Keeps the kernel's size current for later appends.
-  Task<> RecordAppend(FileHandle handle);
+  void RecordAppend(FileHandle handle);
   // Records the start of a request, other than a write, whose caller holds the inode lock.
   void RecordInodeLock(KernelInode inode);
   // Runs `sync`, the request of fsync(2). That holds the inode lock, and may wait for a drop.
@@ -252,6 +254,7 @@ class KernelCache final : public CacheHooks {
   size_t page_read_count_ = 0;
   // Limits the number of running calls of RestoreExpiredSize.
   Semaphore restoration_permits_{runtime_, 16};
+  bool suspends_sizes_ = false;
   bool refuses_page_reads_ = false;
   uint64_t push_count_ = 0;
   // The reply to the call that has just returned will not change the kernel's size.

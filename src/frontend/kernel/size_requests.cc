@@ -130,17 +130,14 @@ Task<Status> KernelCache::ApplyPushedSize(CachedFile& file,
   // Has no effect on the size. A peer recalls the key before a change to see that calls can run.
   std::ignore = co_await DiscardAttributeReplies(file);
   permit.reset();
-  // Otherwise the next lseek or page read lowers the size.
-  if (file.has_excess_size && !file.HasSuspendedSize() &&
-      (file.NeedsAppendBarrier() || !file.has_pages)) {
+  if (file.has_excess_size && !file.HasSuspendedSize()) {
     co_await DeferShrink(file);
     // One deadline covers all pushes, since each writer ahead of the pin in the lock queue pushes.
     const Instant deadline = file.push_deadline.value_or(runtime_.Now() + kMaxPinDelay);
     if (file.has_deferred_shrink) {
       file.push_deadline = deadline;
     }
-    while (file.has_deferred_shrink && !file.has_pages && file.changes.empty() &&
-           runtime_.Now() < deadline) {
+    while (file.has_deferred_shrink && file.changes.empty() && runtime_.Now() < deadline) {
       co_await file.changed.WaitFor(kKernelPollInterval * 20);
     }
   }
@@ -452,11 +449,8 @@ Task<Result<FileHandle>> KernelCache::RunOpen(KernelInode inode, int flags,
   file->size_reads.push_back(read);
   file->has_appender |= (flags & O_APPEND) != 0;
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open());
-  Status status;
-  if ((flags & (O_ACCMODE | O_APPEND)) != O_WRONLY || filesystem_.GetSizeAtOpen(handle)) {
-    status = co_await SetSizeAtOpen(*file, handle, read);
-    co_await WaitUntilPagesMayChange(*file);
-  }
+  Status status = co_await SetSizeAtOpen(*file, handle, read);
+  co_await WaitUntilPagesMayChange(*file);
   // Any writable descriptor can append, which takes its position from the kernel's size.
   if (status && (flags & O_ACCMODE) != O_RDONLY) {
     status = co_await LowerExpiredSize(inode);

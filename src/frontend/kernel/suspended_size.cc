@@ -94,7 +94,8 @@ std::optional<int64_t> FindDistanceFromSuspendedSize(const CachedFile& file, int
 
 Task<Status> KernelCache::SetSizeOrSuspendKey(InodeId id, AttributeReader read_attributes,
                                               SizeKeySuspension suspension) {
-  if (const FileList files = FindFiles(id); files.size() == 1 && MaySuspendSize(*files.front())) {
+  if (const FileList files = FindFiles(id);
+      suspends_sizes_ && files.size() == 1 && MaySuspendSize(*files.front())) {
     GetLastPushNumber(id) = ++push_count_;
     if (co_await TrySuspendSize(*files.front(), read_attributes, suspension)) {
       co_return Status();
@@ -182,9 +183,9 @@ Task<Status> KernelCache::RequireExactSize(KernelInode inode) {
   co_return Status();
 }
 
-bool KernelCache::IsFollowed(KernelInode inode) const {
+bool KernelCache::MayHaveRaisedSize(KernelInode inode) const {
   const FilePointer file = FindFile(inode);
-  return file && file->growth_push_count > 0;
+  return file && (file->growth_push_count > 0 || file->bounds->max_size >= file->expired_size);
 }
 
 Task<uint64_t> KernelCache::PrepareExactLookupSize(KernelInode inode, pid_t thread_id,
@@ -193,21 +194,15 @@ Task<uint64_t> KernelCache::PrepareExactLookupSize(KernelInode inode, pid_t thre
   ++file->exact_size_request_count;
   // A failed lookup would make the kernel drop the dentry.
   std::ignore = co_await ResumeSize(*file);
+  std::ignore = co_await LowerExpiredSize(inode);
   size = co_await PrepareLookupSize(inode, thread_id, size);
   runtime_.Spawn(EndExactSizeRequest(file, {thread_id}));
   co_return size;
 }
 
-Task<Result<int64_t>> KernelCache::ResolveLockOffset(KernelInode inode, int64_t offset) {
+std::optional<int64_t> KernelCache::FindOffsetFromEnd(KernelInode inode, int64_t offset) const {
   const FilePointer file = FindFile(inode);
-  const std::optional<int64_t> distance =
-      file ? FindDistanceFromSuspendedSize(*file, offset) : std::nullopt;
-  if (!distance) {
-    co_return offset;
-  }
-  CO_ASSIGN_OR_RETURN(const Attributes attributes, co_await filesystem_.GetAttributes(inode.id));
-  offset = static_cast<int64_t>(attributes.size) + *distance;
-  co_return offset < 0 ? Result<int64_t>(MakeError(EINVAL)) : offset;
+  return file ? FindDistanceFromSuspendedSize(*file, offset) : std::nullopt;
 }
 
 }  // namespace diskbound

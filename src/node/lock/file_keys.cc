@@ -1,7 +1,5 @@
 #include "node/lock/file_keys.h"
 
-#include <fcntl.h>
-
 #include <set>
 
 #include "base/concurrency.h"
@@ -197,10 +195,6 @@ bool FileKeys::TryAdmitPages(Session& session) {
   const bool is_admitted = !session.IsRevoked() && !HavePagesExpired(session);
   has_new_pages_ |= is_admitted;
   return is_admitted;
-}
-
-bool FileKeys::NeedsSizeKey(int flags) const {
-  return hooks_ != nullptr && (flags & (O_ACCMODE | O_APPEND)) != O_WRONLY;
 }
 
 Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> file) {

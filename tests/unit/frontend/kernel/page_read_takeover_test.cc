@@ -21,7 +21,12 @@ TEST_P(PageReadTakeoverTest, StalledPageReadReturnsAPeersLaterWrite) {
     ASSERT_OK(Run(Truncate(second_, 2 * kSimulatedPageSize)));
     const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDONLY)).value();
     ASSERT_OK(Run(kernel.FaultPage(descriptor, 0)));
+    // The kernel misses the push, as after a crash of the peer.
+    first_.SetCacheHooks(nullptr);
     ASSERT_OK(Run(Truncate(second_, 100)));
+    first_.SetCacheHooks(&kernel.GetCache());
+    pid_t thread_id = 0;
+    ASSERT_OK(Run(kernel.InvalidatePages(descriptor.file->inode, {}, thread_id)));
 
     const SectorNumber inode_sector = file_.GetAddress().sector;
     InterceptFirst([=, count = 0](const LunCommand& command, CommandPlan& plan) mutable {

@@ -217,14 +217,16 @@ TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {
   EXPECT_EQ(AppendInKernel(appender), kTruncatedSize);
 }
 
-// The writable descriptors are opened after the truncation and, as with RWF_APPEND, lack O_APPEND,
-// so only the page read starts the shrink.
+// The kernel misses the push, as after a crash of the peer. As with RWF_APPEND, the writable
+// descriptors lack O_APPEND, so only the page read starts the shrink.
 TEST_P(KernelShrinkTest, AppendDuringAShrinkInvalidatesTheLastPage) {
   const Descriptor mapper = OpenInKernel(O_RDONLY);
   for (int round = 0; round < 20; ++round) {
     ASSERT_OK(Run(Truncate(second_, kInitialSize)));
     ASSERT_OK(Run(kernel_->FaultPage(mapper, 0)));
+    first_.SetCacheHooks(nullptr);
     ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+    first_.SetCacheHooks(&kernel_->GetCache());
     const Descriptor writer = OpenInKernel(O_WRONLY);
     const Descriptor reader = OpenInKernel(O_RDWR);
     const uint64_t version = reader.file->attribute_version;
@@ -304,6 +306,9 @@ TEST_P(KernelShrinkTest, RetiredInodeFollowsLocalChangesOfTheSize) {
 }
 
 TEST_P(KernelShrinkTest, OpenAfterATakeoverSharesNoKernelInodeWithAFailedUnmappedDescriptor) {
+  // The peer's size key would make the append commit.
+  second_.Release(peer_handle_);
+  world_.RunFor(kLeasePeriod);
   const Descriptor failed = OpenInKernel(O_RDWR);
   AppendInKernel(failed);
   StallFirst();

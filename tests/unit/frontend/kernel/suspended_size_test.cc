@@ -16,6 +16,7 @@ class FollowerTest : public KeyFixture {
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(KeyFixture::SetUp());
     kernel_.emplace(process_, first_, MakeName("file"), max_scheduling_delay_);
+    kernel_->GetCache().SetSizeSuspension(true);
     follower_ = Run(kernel_->Open(O_RDONLY)).value();
     writer_ = OpenFile(second_, O_WRONLY);
   }
@@ -191,9 +192,17 @@ TEST_P(FollowerTest, IdleFileGetsItsExactSizeAgain) {
 
 TEST_P(FollowerTest, ReadBelowAnAppendLockRequestsNoRelease) {
   TakeAppendLock();
+  // The writer could otherwise release its lock for the request of TakeAppendLock.
+  lun_.SetInterceptor([](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.initiator == "second";
+  });
+  const Instant start_time = world_.Now();
   EXPECT_EQ(ReadByte(0), 'o');
   EXPECT_EQ(LoadByte(0), 'o');
+  EXPECT_LT(world_.Now() - start_time, kHeartbeatInterval / 10);
   EXPECT_TRUE(ReadStoredInode().is_append_lock);
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.Heal();
   EXPECT_EQ(ReadByte(size_ - 1), 'r');
 }
 

@@ -47,11 +47,11 @@ TEST(KeyListTest, ContainsEveryFingerprintAndFitsInARecord) {
 }
 
 TEST_P(KeyTableTest, OnlyTheFirstOpenSendsACommand) {
-  OpenFile(first_, O_WRONLY);
   EXPECT_FALSE(IsStoredByFirst(KeyKind::kSize));
   CountKeyCommands();
-  OpenFile(first_, O_WRONLY | O_APPEND);
+  OpenFile(first_, O_WRONLY);
   EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
+  OpenFile(first_, O_WRONLY | O_APPEND);
   OpenFile(first_, O_RDONLY);
   world_.RunFor(5 * kHeartbeatInterval);
   // The size key and kKernelPagesKey.

@@ -13,6 +13,7 @@ else()
   set(busy_test_slot_count 6)
   set(fault_history_slot_count 9)
   set(coherence_slot_count 12)
+  set(busy_case_slot_count 12)
 endif()
 
 # ctest starts the longest tests first. This gives it their durations before its first run;

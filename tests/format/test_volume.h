@@ -7,6 +7,7 @@
 
 #include "format/frozen_volume.h"
 #include "support/scenario_support.h"
+#include "support/shell_command.h"
 #include "tools/admin/upgrade.h"
 #include "tools/fsck/repair.h"
 
@@ -16,7 +17,7 @@ using FileContents = std::map<std::string, std::string>;
 
 inline SectorStore LoadImage(const std::filesystem::path& path) {
   const CommandOutput output =
-      RunCommand({"gzip", "--decompress", "--stdout", path}, std::chrono::minutes(5)).value();
+      RunShellCommand(fmt::format("gzip --decompress --stdout '{}'", path.string()));
   CHECK(output.exit_code == 0);
   SectorStore store(output.standard_output.size() / kSectorSize);
   store.Write(SectorNumber(0), ViewAsBytes(output.standard_output));

@@ -2,20 +2,17 @@
 
 #include "support/program_paths.h"
 #include "support/run_diskbound.h"
+#include "support/shell_command.h"
 
 namespace diskbound {
 namespace {
 
 constexpr int kSeedsPerTest = 10;
 
-CommandOutput RunSeeds(int first_seed, int seed_count, int job_count) {
-  // The command has its own timeout per seed, which exceeds that of RunDiskbound with a sanitizer.
-  const Result<CommandOutput> output =
-      RunCommand({kDiskboundPath, "simulate", "--json", "--seed", std::to_string(first_seed),
-                  "--count", std::to_string(seed_count), "--jobs", std::to_string(job_count)},
-                 std::chrono::minutes(28));
-  EXPECT_THAT(output, Succeeds());
-  return output.value_or(CommandOutput{.exit_code = -1});
+// The command has its own timeout per seed.
+CommandOutput RunSeeds(int64_t first_seed, int seed_count, int job_count) {
+  return RunShellCommand(fmt::format("exec '{}' simulate --json --seed {} --count {} --jobs {}",
+                                     kDiskboundPath, first_seed, seed_count, job_count));
 }
 
 using FixedSeedTest = testing::TestWithParam<int>;
@@ -27,6 +24,15 @@ TEST_P(FixedSeedTest, Passes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FixedSeedTest, testing::Range(0, 500, kSeedsPerTest));
+
+using PreviouslyFailedSeedTest = testing::TestWithParam<int64_t>;
+
+TEST_P(PreviouslyFailedSeedTest, Passes) { EXPECT_THAT(RunSeeds(GetParam(), 1, 1), ExitsWith(0)); }
+
+// Add every seed that has failed, once its cause is fixed.
+INSTANTIATE_TEST_SUITE_P(Seeds, PreviouslyFailedSeedTest,
+                         testing::Values(8001626, 8005078, 2701100004567),
+                         testing::PrintToStringParamName());
 
 using RepeatedSeedTest = testing::TestWithParam<int>;
 

@@ -13,6 +13,7 @@
 #include <set>
 
 #include "base/text_file.h"
+#include "base/units.h"
 #include "cli/command.h"
 #include "device/open_device.h"
 #include "frontend/fuse/mount_options.h"
@@ -57,6 +58,9 @@ Status CheckConfigValue(const std::string& key, const std::string& value) {
   if (key == "MOUNT_OPTIONS") {
     MountOptions options;
     return ParseMountOptions(value, options);
+  }
+  if (key == "SCRUB_BANDWIDTH") {
+    return ParseSize(value).map([](uint64_t) {});
   }
   if (!value.starts_with('/') && (key != "DEVICE" || !IsDiskServerLocation(value))) {
     return MakeError(EINVAL, "{} is {:?}; expected an absolute path", key, value);

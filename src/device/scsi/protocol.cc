@@ -43,6 +43,11 @@ void StoreBigEndian(std::span<uint8_t> data, size_t offset, size_t size, uint64_
   }
 }
 
+// A guard, application tag or reference tag of the protection information does not match.
+bool IsProtectionError(SenseKey key, uint64_t code) {
+  return key == SenseKey::kAbortedCommand && code >> 8 == 0x10;
+}
+
 // `code` is the additional sense code in the high byte and its qualifier in the low byte.
 Outcome ClassifySense(SenseKey key, uint64_t code) {
   switch (key) {
@@ -64,7 +69,7 @@ Outcome ClassifySense(SenseKey key, uint64_t code) {
     case SenseKey::kDataProtect:
       return Outcome::kRejected;
     default:
-      return Outcome::kAborted;
+      return IsProtectionError(key, code) ? Outcome::kRejected : Outcome::kAborted;
   }
 }
 
@@ -215,6 +220,11 @@ bool IsSectorError(const Reply& reply) {
     default:
       return false;
   }
+}
+
+bool MayBeSectorError(const Reply& reply) {
+  return reply.sense_key == SenseKey::kMediumError || reply.sense_key == SenseKey::kHardwareError ||
+         IsProtectionError(reply.sense_key, reply.sense_code);
 }
 
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply) {

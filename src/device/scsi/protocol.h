@@ -35,6 +35,7 @@ enum class SenseKey : uint8_t {
   kIllegalRequest = 0x5,
   kUnitAttention = 0x6,
   kDataProtect = 0x7,
+  kAbortedCommand = 0xB,
   kMiscompare = 0xE,
 };
 
@@ -63,10 +64,9 @@ inline bool HasUnknownOutcome(const Reply& reply) {
 // Whether a `reply` with kRejected describes the command's sectors. Any other can describe a state
 // of the LUN or of the host, which can end.
 bool IsSectorError(const Reply& reply);
-// Also true of the replies that arrays use both for a bad sector and for a failure of the LUN.
-inline bool MayBeSectorError(const Reply& reply) {
-  return reply.sense_key == SenseKey::kMediumError || reply.sense_key == SenseKey::kHardwareError;
-}
+// Also true of the replies that arrays use both for a bad sector and for a failure of the LUN or of
+// a link.
+bool MayBeSectorError(const Reply& reply);
 
 // Returns the error for a `reply` other than kGood: EIO if it is permanent, else ETIMEDOUT.
 tl::unexpected<Error> MakeCommandError(std::string_view command_name, const Reply& reply);

@@ -70,17 +70,18 @@ INSTANTIATE_TEST_SUITE_P(
                     LunState{"InternalTargetFailureOfWrites", MakeSense(0x4, 0x44, 0x00)},
                     LunState{"LogicalUnitFailure", MakeSense(0x4, 0x3E, 0x01), true},
                     LunState{"MediumFormatCorrupted", MakeSense(0x3, 0x31, 0x00), true},
+                    LunState{"GuardCheckFailed", MakeSense(0xB, 0x10, 0x01), true},
                     LunState{"HostDeniesAccess", {.system_error = EPERM}, true}),
     testing::PrintToStringParamName());
 
-// Answers the commands that include `sector` with INTERNAL TARGET FAILURE.
-void RejectSector(MockHost& host, SectorNumber sector) {
+// Answers the commands that include `sector` with `response`, by default INTERNAL TARGET FAILURE.
+void RejectSector(MockHost& host, SectorNumber sector,
+                  const Response& response = MakeSense(0x4, 0x44, 0x00)) {
   for (MockPath& path : host.paths) {
-    path.intercept = [sector](const Request& request) {
+    path.intercept = [sector, response](const Request& request) {
       const bool is_included =
           sector.GetValue() - LoadBigEndian(request.cdb, 2, 8) < LoadBigEndian(request.cdb, 10, 4);
-      return IsTransfer(request) && is_included ? std::optional(MakeSense(0x4, 0x44, 0x00))
-                                                : std::nullopt;
+      return IsTransfer(request) && is_included ? std::optional(response) : std::nullopt;
     };
   }
 }
@@ -119,6 +120,30 @@ TEST_F(ScsiSectorErrorTest, TenSecondsOfRejectionsOfOneSectorFailNoRead) {
   SetLunState(tool.host, std::nullopt);
   world.RunFor(1s);
   EXPECT_EQ(*status, IoStatus::kOk);
+}
+
+TEST_F(ScsiSectorErrorTest, LastingProtectionErrorIsDamage) {
+  Initiator& tool = Open(2);
+  Sector contents{};
+  for (const uint8_t qualifier : {1, 2, 3}) {
+    const SectorNumber sector(1077 + qualifier);
+    RejectSector(tool.host, sector, MakeSense(0xB, 0x10, qualifier));
+    EXPECT_EQ(tool.Run(tool.device.Read(sector, contents)), IoStatus::kFailed);
+  }
+}
+
+TEST_F(ScsiSectorErrorTest, ProtectionErrorOfTheJournalEndsTheCall) {
+  ScsiNode& node = MountNode();
+  const Superblock& superblock = node.filesystem.GetSuperblock();
+  RejectSector(node.initiator.host, superblock.GetJournalAddress(Incarnation(1)).sector,
+               MakeSense(0xB, 0x10, 0x01));
+  const auto refused = world.Start(node.initiator.process, node.PublishFile("refused"));
+  world.RunFor(10min);
+  ASSERT_TRUE(refused->has_value());
+  EXPECT_FALSE(refused->value());
+  SetLunState(node.initiator.host, std::nullopt);
+  world.RunFor(2min);
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
 }
 
 TEST_F(ScsiSectorErrorTest, NodeMountsDespiteAFreeSlot) {

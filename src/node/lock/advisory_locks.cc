@@ -230,7 +230,6 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   const bool extends_node_locks = request.range.mode != LockMode::kUnlocked &&
                                   !CanDelegate(state->delegation, table) &&
                                   table.Summarize() != state->listed_ranges;
-  state->request_time = runtime_.Now();
   CO_RETURN_IF_ERROR(
       co_await UpdateList(state, table, escalates ? kEscalatedRange : request.range));
   // DiscardAll may have run, and would not have failed the handles for this lock.
@@ -264,9 +263,7 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   requesters_[request.handle].handle = std::move(handle);
   requesters_[request.handle].owner = request.owner;
   const StatePointer state = states_[id];
-  // Without a read lease, a delegation saves less, and repays its key only in a loop of requests.
-  if (prefers_delegation && state->table.IsEmpty() &&
-      (session.HasReadLease() || requesters_[request.handle].has_had_lock)) {
+  if (prefers_delegation && state->table.IsEmpty()) {
     // A delegation is no effect of the call.
     CallContext context;
     context.is_foreground = true;
@@ -306,7 +303,6 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
   }
   if (const auto requester = requesters_.find(request.handle);
       status && requester != requesters_.end() && request.range.mode > state->delegation) {
-    requester->second.has_had_lock = true;
     if (const auto mode = requester->second.delegation_policy.RecordGrant(request.range.mode)) {
       session.GetChannel().GetTasks().Spawn(AcquireDelegation(state, request.handle, *mode));
     }

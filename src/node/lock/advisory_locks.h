@@ -90,8 +90,6 @@ class AdvisoryLocks {
     LockMode delegation = LockMode::kUnlocked;
     // Set while `listed_ranges` is a delegation.
     KeyReference delegation_key;
-    // Of the last request.
-    Instant request_time{};
     TaskGroup::Reference session_reference = session.GetChannel().GetTasks().AddReference();
   };
   using StatePointer = std::shared_ptr<State>;
@@ -100,7 +98,6 @@ class AdvisoryLocks {
     HandlePointer handle;
     // Of the last request.
     uint64_t owner = 0;
-    bool has_had_lock = false;
     DelegationPolicy delegation_policy;
   };
 
@@ -113,8 +110,6 @@ class AdvisoryLocks {
   Task<Status> SetUnderMutex(const StatePointer& state, const FileLock& request);
   // Tries to list a delegation of `mode`, which covers the table if `handle` is its only user.
   Task<> AcquireDelegation(StatePointer state, FileHandle handle, LockMode mode);
-  // Returns the delegation that `key` belongs to once it is idle, unless the node has a read lease.
-  Task<> ReturnIdleDelegation(Session& session, InodeId id, std::weak_ptr<const Key> key);
   // Updates the list again after a heartbeat interval.
   void ScheduleListUpdate(const StatePointer& state);
   // Runs Release in the background.

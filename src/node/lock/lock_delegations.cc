@@ -22,7 +22,9 @@ AdvisoryLocks::AdvisoryLocks(Runtime& runtime, KeyHolder& keys) : runtime_(runti
 
 Task<> AdvisoryLocks::AcquireDelegation(StatePointer state, FileHandle handle, LockMode mode) {
   const Semaphore::Permit permit = co_await state->mutex.Acquire();
-  if (requesters_.contains(handle) && !state->delegation_key && CanDelegate(mode, state->table)) {
+  // A failed node's delegation delays all requests until the takeover, as only read leases may.
+  if (state->session.HasReadLease() && requesters_.contains(handle) && !state->delegation_key &&
+      CanDelegate(mode, state->table)) {
     const Key key = {state->file->id, KeyKind::kDelegation};
     if (Result<KeyReference> reference = co_await keys_.Acquire(state->session, key)) {
       state->delegation = mode;
@@ -32,27 +34,12 @@ Task<> AdvisoryLocks::AcquireDelegation(StatePointer state, FileHandle handle, L
         state->delegation_key = std::move(*reference);
         // Covers the grants under the delegation, during which no peer has a conflicting lock.
         state->file->has_stale_pages = true;
-        state->session.GetChannel().GetTasks().Spawn(
-            ReturnIdleDelegation(state->session, key.inode, state->delegation_key));
       } else {
         state->delegation = LockMode::kUnlocked;
       }
     }
   }
   EraseIfUnused(state);
-}
-
-// A peer that meets the delegation of a failed node waits for its takeover.
-Task<> AdvisoryLocks::ReturnIdleDelegation(Session& session, InodeId id,
-                                           std::weak_ptr<const Key> key) {
-  const Duration max_idle_time = session.GetVolume().GetTiming().heartbeat_interval;
-  while (co_await session.GetChannel().Sleep(max_idle_time / 2) && !key.expired() && HasLocks(id)) {
-    if (!session.HasReadLease() && runtime_.Now() - states_[id]->request_time >= max_idle_time) {
-      CountBranch("advisory_lock.idle_delegation_returned");
-      // The next iteration repeats a failed attempt.
-      std::ignore = co_await ReturnDelegation(id);
-    }
-  }
 }
 
 Task<Status> AdvisoryLocks::ReturnDelegation(InodeId id) {

@@ -479,11 +479,8 @@ TEST_F(HistoryCheckerTest, LockQueryTimesOutOnlyAfterAWaitForAFaultyPeerThatLock
   ExpectCheckResult("no fault explains");
   lock.error = 0;
   history.uses_read_leases = false;
-  ExpectCheckResult("valid");
-  history.faults.back().start = history.lease_period / 2;
   ExpectCheckResult("no fault explains");
   history.uses_read_leases = true;
-  ExpectCheckResult("valid");
   query.return_time = history.lease_period / 2;
   ExpectCheckResult("no fault explains");
 }

@@ -55,6 +55,31 @@ class LockDelegationTest : public FencingModeTest {
     }
     EXPECT_TRUE(LocksWithoutCommand(index, mode));
   }
+  // Returns whether the last grant has required a refresh of the kernel's size.
+  bool RepeatLock(size_t index, uint32_t count) {
+    bool needs_refresh = false;
+    for (; count > 0; --count) {
+      EXPECT_EQ(SetLock(index, kExclusive), 0);
+      needs_refresh =
+          cluster_.GetNode(index).filesystem->TakeStalePages(openers_.at(index)->handle);
+      EXPECT_EQ(SetLock(index, kUnlocked), 0);
+    }
+    return needs_refresh;
+  }
+  // Bug 2230.
+  void ExpectNoDelayByCrashedWaiter() {
+    ASSERT_EQ(SetLock(1, kShared), 0);
+    for (uint32_t count = 0; count <= DelegationPolicy::kMinThreshold; ++count) {
+      ASSERT_EQ(SetLock(0, kShared), 0);
+      ASSERT_EQ(SetLock(0, kUnlocked), 0);
+    }
+    ASSERT_EQ(SetLock(0, kExclusive), EAGAIN);
+    cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 100);
+    cluster_.CrashNode(0);
+    const Instant start = cluster_.GetWorld().Now();
+    EXPECT_EQ(SetLock(1, kExclusive), 0);
+    EXPECT_LT(cluster_.GetWorld().Now() - start, cluster_.GetLeasePeriod() / 100);
+  }
 
   SimulatedCluster cluster_;
   std::array<const Operation*, 3> openers_{};
@@ -164,26 +189,7 @@ TEST_P(LockDelegationTest, ConcurrentBurstsPassTheChecker) {
   EXPECT_GT(TakeBranchCounts()["advisory_lock.delegation_met"], 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Fencing, LockDelegationTest, testing::Bool(), GetFencingModeName);
-
-class DelegationWithoutLeaseTest : public LockDelegationTest {
- protected:
-  DelegationWithoutLeaseTest() : LockDelegationTest(/*uses_read_leases=*/false) {}
-
-  // Returns whether the last grant has required a refresh of the kernel's size.
-  bool RepeatLock(size_t index, uint32_t count) {
-    bool needs_refresh = false;
-    for (; count > 0; --count) {
-      EXPECT_EQ(SetLock(index, kExclusive), 0);
-      needs_refresh =
-          cluster_.GetNode(index).filesystem->TakeStalePages(openers_.at(index)->handle);
-      EXPECT_EQ(SetLock(index, kUnlocked), 0);
-    }
-    return needs_refresh;
-  }
-};
-
-TEST_P(DelegationWithoutLeaseTest, RepeatedLocksLeaveTheInodeUnchanged) {
+TEST_P(LockDelegationTest, RepeatedLocksLeaveTheInodeUnchanged) {
   RepeatLock(0, DelegationPolicy::kMinThreshold + 1);
   size_t command_count = 0;
   cluster_.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& /*plan*/) {
@@ -195,13 +201,22 @@ TEST_P(DelegationWithoutLeaseTest, RepeatedLocksLeaveTheInodeUnchanged) {
 }
 
 // A peer can have written under a lock of its own until the delegation was listed.
-TEST_P(DelegationWithoutLeaseTest, FirstDelegatedGrantRefreshesTheSize) {
+TEST_P(LockDelegationTest, FirstDelegatedGrantRefreshesTheSize) {
   RepeatLock(0, DelegationPolicy::kMinThreshold - 1);
   ASSERT_EQ(SetLock(0, kExclusive), 0);
   cluster_.GetNode(0).filesystem->TakeStalePages(openers_[0]->handle);
   ASSERT_EQ(SetLock(0, kUnlocked), 0);
   EXPECT_TRUE(RepeatLock(0, 1));
 }
+
+TEST_P(LockDelegationTest, CrashOfAWaiterDelaysNoLock) { ExpectNoDelayByCrashedWaiter(); }
+
+INSTANTIATE_TEST_SUITE_P(Fencing, LockDelegationTest, testing::Bool(), GetFencingModeName);
+
+class DelegationWithoutLeaseTest : public LockDelegationTest {
+ protected:
+  DelegationWithoutLeaseTest() : LockDelegationTest(/*uses_read_leases=*/false) {}
+};
 
 TEST_P(DelegationWithoutLeaseTest, GrantNoticesATakeover) {
   RepeatLock(0, DelegationPolicy::kMinThreshold + 1);
@@ -211,29 +226,17 @@ TEST_P(DelegationWithoutLeaseTest, GrantNoticesATakeover) {
   EXPECT_EQ(SetLock(0, kExclusive), EAGAIN);
 }
 
-TEST_P(DelegationWithoutLeaseTest, CrashOfAnIdleNodeDelaysNoLock) {
-  RepeatLock(0, DelegationPolicy::kMinThreshold + 1);
-  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 10);
+// Bug 2431.
+TEST_P(DelegationWithoutLeaseTest, CrashInALoopOfLocksDelaysNoLock) {
+  RepeatLock(0, 20);
   cluster_.CrashNode(0);
   const Instant start = cluster_.GetWorld().Now();
+  EXPECT_EQ(SetLock(1, kExclusive, /*offset=*/100), 0);
   EXPECT_EQ(SetLock(1, kExclusive), 0);
   EXPECT_LT(cluster_.GetWorld().Now() - start, cluster_.GetLeasePeriod() / 100);
 }
 
-// Bug 2230.
-TEST_P(DelegationWithoutLeaseTest, CrashOfAWaiterDelaysNoLock) {
-  ASSERT_EQ(SetLock(1, kShared), 0);
-  for (uint32_t count = 0; count <= DelegationPolicy::kMinThreshold; ++count) {
-    ASSERT_EQ(SetLock(0, kShared), 0);
-    ASSERT_EQ(SetLock(0, kUnlocked), 0);
-  }
-  ASSERT_EQ(SetLock(0, kExclusive), EAGAIN);
-  cluster_.GetWorld().RunFor(cluster_.GetLeasePeriod() / 100);
-  cluster_.CrashNode(0);
-  const Instant start = cluster_.GetWorld().Now();
-  EXPECT_EQ(SetLock(1, kExclusive), 0);
-  EXPECT_LT(cluster_.GetWorld().Now() - start, cluster_.GetLeasePeriod() / 100);
-}
+TEST_P(DelegationWithoutLeaseTest, CrashOfAWaiterDelaysNoLock) { ExpectNoDelayByCrashedWaiter(); }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, DelegationWithoutLeaseTest, testing::Bool(), GetFencingModeName);
 

@@ -84,6 +84,26 @@ Task<Status> WaitOutCaches(const FencingAccess& access, const Slot& slot) {
   co_return Status();
 }
 
+Task<Result<Journal>> WaitAndCloseJournal(const FencingAccess& access, const Slot& slot,
+                                          bool is_preempted) {
+  CO_RETURN_IF_ERROR(co_await WaitOutCaches(access, slot));
+  if (!is_preempted && slot.state == SlotState::kRecovering && access.end_accepted_commands) {
+    CO_RETURN_IF_ERROR(co_await access.end_accepted_commands(slot));
+  }
+  co_return co_await CloseJournal(access.journal);
+}
+
+Task<Status> RecordQuiescence(RecordAccess<Slot>& access, Incarnation victim) {
+  for (;;) {
+    CO_ASSIGN_OR_RETURN(Slot slot, co_await access.Read());
+    const bool is_in_recovery = slot.incarnation == victim && slot.state == SlotState::kRecovering;
+    if (!is_in_recovery || std::exchange(slot.is_quiescent, true)) {
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(co_await access.Replace(std::move(slot)));
+  }
+}
+
 }  // namespace
 
 Task<Result<std::optional<Slot>>> EndLease(RecordAccess<Slot>& access, Incarnation victim,
@@ -120,15 +140,16 @@ Task<Result<std::optional<FencedIncarnation>>> FenceIncarnation(const FencingAcc
   if (!slot) {
     co_return std::nullopt;
   }
-  FencedIncarnation fenced;
-  CO_ASSIGN_OR_RETURN(fenced.is_quiescent, co_await EndCommands(access, *slot));
-  CO_RETURN_IF_ERROR(co_await WaitOutCaches(access, *slot));
-  if (!fenced.is_quiescent && slot->state == SlotState::kRecovering &&
-      access.end_accepted_commands) {
-    CO_RETURN_IF_ERROR(co_await access.end_accepted_commands(*slot));
+  CO_ASSIGN_OR_RETURN(const bool is_preempted, co_await EndCommands(access, *slot));
+  const bool is_quiescent = is_preempted || access.is_drained;
+  Result<Journal> journal = co_await WaitAndCloseJournal(access, *slot, is_preempted);
+  if (IsDamage(journal) && is_quiescent) {
+    // The slot stays in recovery. Cuts could not seal its journal either, and now need not.
+    CountBranch("recovery.quiescent_without_journal");
+    std::ignore = co_await RecordQuiescence(access.slot, victim);
   }
-  CO_ASSIGN_OR_RETURN(fenced.journal, co_await CloseJournal(access.journal));
-  co_return fenced;
+  CO_RETURN_IF_ERROR(journal);
+  co_return FencedIncarnation{.journal = std::move(*journal), .is_quiescent = is_quiescent};
 }
 
 }  // namespace diskbound

@@ -36,6 +36,8 @@ struct FencingAccess {
   std::function<Task<Status>(const Slot&)> end_accepted_commands{};
   // A quarantined slot then needs no second preemption.
   bool was_host_reset = false;
+  // The caller knows that no write of the incarnation can land any more.
+  bool is_drained = false;
 };
 
 struct FencedIncarnation {

@@ -44,11 +44,15 @@ Task<Result<SnapshotInfo>> AddSnapshot(Node& node, Session& session, const Crede
   CO_RETURN_IF_ERROR(
       co_await EditProjectEntry(node, session, root, [](ProjectEntry&) {}, Visibility::kInternal));
   const SnapshotEntry fields = {.id = request.id, .name = request.name};
+  // A refusal can be brief, but each cut stops the commits of all nodes.
+  constexpr int kMaxDamagedCutCount = 3;
+  int damaged_cut_count = 0;
   for (Backoff backoff(node.volume);;) {
     CO_ASSIGN_OR_RETURN(const SnapshotEntry entry,
                         co_await BeginSnapshot(session, node.catalog, root, fields));
     const Status status = co_await CompleteSnapshot(session, node.catalog, entry);
-    if (!HasErrorCode(status, EAGAIN)) {
+    if (IsDamage(status) ? ++damaged_cut_count == kMaxDamagedCutCount
+                         : !HasErrorCode(status, EAGAIN)) {
       co_return status.map([&] { return MakeSnapshotInfo(entry); });
     }
     CO_RETURN_IF_ERROR(co_await backoff.Wait());

@@ -90,7 +90,8 @@ void EpochGate::PollIfDue() {
 }
 
 Task<Status> EpochGate::WaitUntilOpen() {
-  while (!IsOpen()) {
+  // An entry that has begun before this call can time out at any moment.
+  for (bool is_earlier_entry = is_entering_; !IsOpen(); is_earlier_entry = false) {
     if (channel_.IsRevoked()) {
       co_return MakeError(ErrorKind::kRevoked);
     }
@@ -100,7 +101,8 @@ Task<Status> EpochGate::WaitUntilOpen() {
     if (is_entering_) {
       co_await entry_ended_.Wait();
     }
-    if (!entry_status_ && !channel_.IsRevoked()) {
+    const bool repeats = is_earlier_entry && HasErrorKind(entry_status_, ErrorKind::kUnavailable);
+    if (!entry_status_ && !repeats && !channel_.IsRevoked()) {
       co_return entry_status_;
     }
   }
@@ -125,7 +127,7 @@ Task<Status> EpochGate::EnterEpoch() {
        record.is_sealing; --count) {
     if (count == 0) {
       CountBranch("snapshot.cut_assisted");
-      CO_RETURN_IF_ERROR(co_await FinishCut(record));
+      CO_RETURN_IF_ERROR(co_await FinishCut(record, co_await SealJournals(record)));
       break;
     }
     if (!co_await channel_.Sleep(volume.GetLatency())) {
@@ -178,8 +180,7 @@ Task<Status> EpochGate::SealJournals(EpochRecord record) {
   });
 }
 
-Task<Status> EpochGate::FinishCut(EpochRecord record) {
-  const Status seal_status = co_await SealJournals(record);
+Task<Status> EpochGate::FinishCut(EpochRecord record, Status seal_status) {
   if (!seal_status && !channel_.IsRevoked()) {
     spdlog::warn("cannot seal the journals for epoch {}: {}", record.epoch,
                  seal_status.error().ToString());
@@ -213,14 +214,19 @@ Task<Status> EpochGate::EndEpoch(uint32_t epoch) {
                         current.is_sealing = true;
                         return true;
                       }));
+  Status seal_status;
   if (record.is_sealing && record.epoch == epoch + 1) {
-    CO_RETURN_IF_ERROR(co_await FinishCut(record));
+    seal_status = co_await SealJournals(record);
+    CO_RETURN_IF_ERROR(co_await FinishCut(record, seal_status));
     // Only the primary is sure to show a cancellation.
     CO_ASSIGN_OR_RETURN(record, co_await EditRecord([](EpochRecord&) { return false; }));
   }
   if (record.last_cancelled_epoch > epoch || (record.is_sealing && record.epoch == epoch + 1) ||
       record.epoch <= epoch) {
     CountBranch("snapshot.cut_cancelled");
+    if (IsDamage(seal_status)) {
+      co_return seal_status;
+    }
     co_return MakeError(EAGAIN, "the cut after epoch {} was cancelled", epoch);
   }
   co_return Status();

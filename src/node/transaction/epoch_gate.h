@@ -10,7 +10,7 @@ namespace diskbound {
 class EpochGate {
  public:
   struct Callbacks {
-    // Returns the incarnations of the live and recovering slots. Fails if one may be missing.
+    // Returns the incarnations that can still commit. Fails if one may be missing.
     std::function<Task<Result<std::vector<Incarnation>>>()> read_members;
     // Called after the cut that begins `epoch` has ended, and before any attempt of that epoch.
     std::function<Task<Status>(uint32_t epoch)> enter_epoch;
@@ -38,6 +38,7 @@ class EpochGate {
   // Ends `epoch`, in which a transaction has committed, or waits for the peer that is ending it.
   // After a success, every commit of `epoch` has preceded every commit of a later one. Fails with
   // EAGAIN if that is unknown because a cut was cancelled; a snapshot of `epoch` is then invalid.
+  // If damage has cancelled the cut, that is the error instead.
   Task<Status> EndEpoch(uint32_t epoch);
 
   // Whether the attempts of this epoch must allow for removed trees.
@@ -68,9 +69,9 @@ class EpochGate {
   Task<> Poll();
   Task<Status> EnterEpoch();
   Task<> EnterEpochInBackground();
-  // Seals every journal, or else cancels the cut that `record` has begun. After a success, commits
-  // of its epoch may follow.
-  Task<Status> FinishCut(EpochRecord record);
+  // Ends the cut that `record` has begun, or cancels it if `seal_status`, the result of
+  // SealJournals, is an error. After a success, commits of its epoch may follow.
+  Task<Status> FinishCut(EpochRecord record, Status seal_status);
   Task<Status> SealJournals(EpochRecord record);
   Task<Status> SealJournal(Incarnation incarnation, uint32_t epoch);
 

@@ -18,12 +18,12 @@ from snapshot_commands import get_error, run_diskbound
 
 def lose_journal(cluster):
     """Returns the project's path on the journal's node and on a peer, and the journal's sector."""
-    lun = LunFile(cluster, lease_seconds=4)
+    lun = LunFile(cluster)
     node, peer = cluster.mount_node("node"), cluster.mount_node("peer")
     os.mkdir(f"{peer}/project")
     run_diskbound(cluster, "project", "create", f"{peer}/project")
     write_file(f"{peer}/project/file", b"before")
-    os.mkdir(f"{node}/outside")
+    os.mkdir(f"{peer}/outside")
     sector = lun.find_first_journal()
     cluster.inject_fault("--sectors", sector, "--fail")
     return f"{node}/project", f"{peer}/project", sector
@@ -32,9 +32,8 @@ def lose_journal(cluster):
 @register_case()
 def check_snapshot_succeeds_after_rejoin(cluster):
     project, peer_project, _ = lose_journal(cluster)
-    outside = f"{os.path.dirname(project)}/outside"
-    names = (f"{outside}/{index}" for index in range(1 << 20))
-    wait_until(lambda: get_outcome(os.mkdir, next(names)) == "ok", "the node has rejoined", 30)
+    expect_equal(get_outcome(os.mkdir, f"{project}/../outside/new"), "EIO", "the refused commit")
+    wait_until(lambda: cluster.read_log("node").count("joined in slot") > 1, "the node has rejoined")
 
     result = cluster.run_command(cluster.binary, "snapshot", "create", f"{peer_project}@first")
     expect_equal((result.returncode, result.stderr), (0, ""), "the result of snapshot create")

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <sstream>
+#include <thread>
 
 #include "tools/backup/tree_operations.h"
 
@@ -15,6 +16,8 @@ namespace {
 constexpr const char* kProgressAttributeName = "user.diskbound.receive_progress";
 // Release 0.4.0 has stored no version, and a member count that depends on the backup's split.
 constexpr int kProgressVersion = 2;
+// The node releases the lock of a killed receive only after that process has exited.
+constexpr std::chrono::seconds kLockTimeout(3);
 
 }  // namespace
 
@@ -34,8 +37,15 @@ Status StagingDirectory::AcquireLock() {
   ASSIGN_OR_RETURN(lock_, OpenDescriptor(descriptor_.Get(), kLockName,
                                          O_RDONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK,
                                          "create its lock", S_IRUSR | S_IRGRP | S_IROTH));
-  if (flock(lock_.Get(), LOCK_EX | LOCK_NB) < 0) {
-    return errno == EWOULDBLOCK ? MakeError(EBUSY) : MakeCallError("lock it");
+  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
+  while (flock(lock_.Get(), LOCK_EX | LOCK_NB) < 0) {
+    if (errno != EWOULDBLOCK) {
+      return MakeCallError("lock it");
+    }
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return MakeError(EBUSY);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
   // The previous holder removes the file before it unlocks it.
   ASSIGN_OR_RETURN(const struct stat status, lock_.ReadStatus());

@@ -1,7 +1,5 @@
 # Bug 2940: `scrub` reports damage in a tree that `remove-tree` has freed
 
-**State:** open.
-
 **Found by** an independent model tester, by reading the code, and shown on real mounts.
 
 **Symptom.** `remove-tree` removes a directory that a running `scrub` has already entered. The freed blocks are then reused or trimmed.
@@ -15,6 +13,6 @@ In two runs, one with `trim` and one with a new file, it listed 32 and 29 of 40 
 By reading, `DirectoryWalk::MayStillBeLinked` has the same fault: a freed leaf that still has the entry of an overwritten inode gives `dangling_entry`.
 So has `DirectoryWalk::ReadTrieBlock`, for an overwritten trie block below an unchanged bucket.
 
-**Proposed fix.** Before an online walk reports a problem of a live file or bucket, read its directory's inode, and drop the problem unless that has a link.
+**Fix.** Before an online walk reports a problem of a live file or bucket, it reads the directory's inode, and drops the problem unless that has a link.
 
 **Test.** `tests/regression/bug_2940_scrub_of_removed_tree.py`.

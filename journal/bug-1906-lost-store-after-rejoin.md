@@ -7,8 +7,10 @@
 **Cause,** from the trace and by reading. A drop waits for the size mutex, whose holder was waiting for the next session. The rejoin waits for the drop
 for only one heartbeat interval, because on real mounts the watchdog has invalidated expired pages by then. The simulator has no watchdog.
 
-**Fix.** If the mutex is held when a kernel inode is retired, its pages are invalidated without it.
+**Fix.** Once the pages have expired or the session has ended, a drop also invalidates them without the mutex.
 
-**Test.** `PageReadTakeoverTest.RunningSizeUpdateKeepsNoLostStoreUntilTheRejoin`, with the mutant `retired_pages_skip_size_mutex`.
+The first fix did that only for a retired kernel inode. The clean pages of other files then still depended on the watchdog alone.
 
-**What remains.** In the same situation, the clean pages of a file that is not retired depend on the watchdog alone, so a simulator seed can still report a stale load.
+**Test.** `PageReadTakeoverTest.RunningSizeUpdateKeepsNo*`, with the mutant `expired_pages_skip_size_mutex`.
+
+**Cost.** One more call of the helper per file with pages at a takeover.

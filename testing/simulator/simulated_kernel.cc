@@ -81,6 +81,12 @@ Task<Result<SimulatedKernel::Descriptor>> SimulatedKernel::Open(int flags) {
   co_return Descriptor{file, handle, flags, file->failed_writeback_count};
 }
 
+Task<Result<uint64_t>> SimulatedKernel::LookUpSize() {
+  const Thread thread(*this);
+  CO_ASSIGN_OR_RETURN(const SimulatedInode* const file, co_await LookUpFile(thread.id, nullptr));
+  co_return file->size;
+}
+
 Task<Status> SimulatedKernel::Close(Descriptor descriptor) {
   const Thread thread(*this);
   co_await descriptor.file->WriteBackPages(thread.id, {});

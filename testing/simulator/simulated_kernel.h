@@ -28,6 +28,8 @@ class SimulatedKernel final : public Kernel {
 
   // System calls, each on a new thread.
   Task<Result<Descriptor>> Open(int flags);
+  // statx(2) of the path with AT_STATX_DONT_SYNC. overlayfs reads the size likewise.
+  Task<Result<uint64_t>> LookUpSize();
   Task<Status> Close(Descriptor descriptor);
   Task<Result<size_t>> Read(Descriptor descriptor, uint64_t offset, std::span<uint8_t> buffer);
   // Writes `part` `part_count` times in a row, with one request each. Appends without `offset`.

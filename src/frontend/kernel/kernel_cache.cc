@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "frontend/kernel/page_drop.h"
 #include "frontend/kernel/size_update.h"
 #include "frontend/kernel/write_barrier.h"
 
@@ -140,6 +141,15 @@ bool KernelCache::IsRetired(KernelInode inode) const {
 }
 
 Task<> KernelCache::DropPages(InodeId id) {
+  // A drop waits for the size mutex, whose holder may be waiting for the rejoin. No change and no
+  // page read can succeed before then, so expired pages need not wait for a shrink.
+  if (filesystem_.GetPageExpiryTime().value_or(Instant()) < runtime_.Now()) {
+    for (const FilePointer& file : FindFiles(id)) {
+      if (file->has_pages) {
+        file->StartCall([&](pid_t& /*thread_id*/) { return InvalidateAroundReads(*file, {}); });
+      }
+    }
+  }
   for (const FilePointer& file : FindFiles(id)) {
     const Status status = co_await DropAllPages(*file, InodeLock::kNotHeld);
     LogKernelFailure(status);
@@ -190,13 +200,7 @@ void KernelCache::EndRelease(InodeId id) {
 
 void KernelCache::RetireFile(InodeId id) {
   for (const FilePointer& file : FindFiles(id)) {
-    // A drop waits for the size mutex, whose holder may be waiting for the rejoin. No later change
-    // depends on these pages, so they need not wait for a shrink.
-    if (!std::exchange(file->is_retired, true) && file->has_pages &&
-        !file->size_mutex.IsAvailable()) {
-      file->StartCall(
-          [&](pid_t& thread_id) { return kernel_.InvalidatePages(file->inode, {}, thread_id); });
-    }
+    file->is_retired = true;
     file->OutdateReads();
     kernel_.RetireInode(file->inode);
   }

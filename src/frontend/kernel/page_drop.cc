@@ -31,6 +31,46 @@ void SubtractRange(std::vector<Invalidation>& invalidations, ByteRange range) {
   }
 }
 
+// Older kernels, such as Linux 6.12, write back a copy of a page. The page itself is then clean, so
+// an invalidation does not wait for that request.
+Task<> WaitForWriteback(CachedFile& file) {
+  // The node receives at least one request per poll, and fewer than this can be queued ahead.
+  constexpr int kMaxPollCount = 10000;
+  for (int poll_count = 0;;) {
+    if (file.running_writeback_count > 0) {
+      co_await file.changed.Wait();
+    } else if (++poll_count <= kMaxPollCount && file.kernel.HasQueuedRequest()) {
+      co_await file.runtime.Sleep(kKernelPollInterval);
+    } else {
+      // Lets the handler of a request start that has just been received.
+      co_await file.runtime.Sleep({});
+      if (file.running_writeback_count == 0) {
+        co_return;
+      }
+    }
+  }
+}
+
+// While the holder of the inode lock has suspended writeback, as a truncation, fsync(2) or close(2)
+// does, those kernels do not even queue the request.
+Task<> WaitUntilWritebackResumes(CachedFile& file) {
+  const KernelCallPointer call = file.StartPassInodeLock();
+  // A WRITE or FSYNC shows that the holder has not suspended it.
+  for (Instant active_time = file.runtime.Now(); !call->has_ended && file.has_writable_pages;) {
+    if (file.running_truncation_count > 0 || file.running_writeback_count > 0 ||
+        std::ranges::any_of(file.forced_replies,
+                            [&](PendingReply& reply) { return IsReplyPending(file, reply); })) {
+      active_time = file.runtime.Now();
+    } else if (!file.admission_mutex.IsAvailable() || file.has_running_sync ||
+               file.HasInodeLockWaitExpired(active_time)) {
+      break;
+    }
+    co_await file.changed.WaitFor(kKernelPollInterval * 10);
+  }
+}
+
+}  // namespace
+
 // An invalidation blocks on the locked pages of a read, which may be waiting for this drop. But a
 // read proves that the earlier copies of its pages are gone, so only the other pages remain.
 Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range) {
@@ -73,46 +113,6 @@ Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range) {
     co_await file.changed.Wait();
   }
 }
-
-// Older kernels, such as Linux 6.12, write back a copy of a page. The page itself is then clean, so
-// an invalidation does not wait for that request.
-Task<> WaitForWriteback(CachedFile& file) {
-  // The node receives at least one request per poll, and fewer than this can be queued ahead.
-  constexpr int kMaxPollCount = 10000;
-  for (int poll_count = 0;;) {
-    if (file.running_writeback_count > 0) {
-      co_await file.changed.Wait();
-    } else if (++poll_count <= kMaxPollCount && file.kernel.HasQueuedRequest()) {
-      co_await file.runtime.Sleep(kKernelPollInterval);
-    } else {
-      // Lets the handler of a request start that has just been received.
-      co_await file.runtime.Sleep({});
-      if (file.running_writeback_count == 0) {
-        co_return;
-      }
-    }
-  }
-}
-
-// While the holder of the inode lock has suspended writeback, as a truncation, fsync(2) or close(2)
-// does, those kernels do not even queue the request.
-Task<> WaitUntilWritebackResumes(CachedFile& file) {
-  const KernelCallPointer call = file.StartPassInodeLock();
-  // A WRITE or FSYNC shows that the holder has not suspended it.
-  for (Instant active_time = file.runtime.Now(); !call->has_ended && file.has_writable_pages;) {
-    if (file.running_truncation_count > 0 || file.running_writeback_count > 0 ||
-        std::ranges::any_of(file.forced_replies,
-                            [&](PendingReply& reply) { return IsReplyPending(file, reply); })) {
-      active_time = file.runtime.Now();
-    } else if (!file.admission_mutex.IsAvailable() || file.has_running_sync ||
-               file.HasInodeLockWaitExpired(active_time)) {
-      break;
-    }
-    co_await file.changed.WaitFor(kKernelPollInterval * 10);
-  }
-}
-
-}  // namespace
 
 Task<Status> FlushDirtyPages(CachedFile& file, pid_t& thread_id) {
   CO_RETURN_IF_ERROR(co_await file.kernel.WriteDirtyPages(file.inode, thread_id));

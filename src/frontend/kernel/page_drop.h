@@ -10,6 +10,9 @@ namespace diskbound {
 // `writable_read_count` up to which the pages are gone.
 Task<Result<uint64_t>> DropPageRange(CachedFile& file, ByteRange range, InodeLock inode_lock);
 
+// The part of DropPageRange that waits for no size update, no shrink and no suspended writeback.
+Task<Status> InvalidateAroundReads(CachedFile& file, ByteRange range);
+
 // Returns when the node has applied the stores that preceded the call. Removes no page.
 Task<Status> FlushDirtyPages(CachedFile& file, pid_t& thread_id);
 

@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 class PageReadTakeoverTest : public KeyFixture {
  protected:
+  // `flags` are those of the descriptor that has a page at the takeover.
+  void ExpectRemovalBesideSizeUpdate(int flags);
+
   std::optional<SimulatedKernel> kernel_;
 };
 
@@ -111,11 +114,11 @@ TEST_P(PageReadTakeoverTest, RunningWritebackKeepsNoPageUntilTheRejoin) {
 }
 
 // Bug 1906.
-TEST_P(PageReadTakeoverTest, RunningSizeUpdateKeepsNoLostStoreUntilTheRejoin) {
+void PageReadTakeoverTest::ExpectRemovalBesideSizeUpdate(int flags) {
   SimulatedKernel& kernel = kernel_.emplace(process_, first_, MakeName("file"), 20us);
-  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(O_RDWR)).value();
+  const SimulatedKernel::Descriptor descriptor = Run(kernel.Open(flags)).value();
   const auto page = Run(kernel.FaultPage(descriptor, 0)).value();
-  page->is_dirty = true;
+  page->is_dirty = flags == O_RDWR;
   const auto read_after_rejoin = [this]() -> Task<Result<Attributes>> {
     co_await process_.Sleep(2 * kLeasePeriod);
     co_return co_await first_.GetAttributes(file_);
@@ -130,6 +133,14 @@ TEST_P(PageReadTakeoverTest, RunningSizeUpdateKeepsNoLostStoreUntilTheRejoin) {
   ASSERT_TRUE(world_.RunUntil(has_session, kLeasePeriod));
   EXPECT_TRUE(page->is_removed);
   world_.RunFor(2 * kLeasePeriod);
+}
+
+TEST_P(PageReadTakeoverTest, RunningSizeUpdateKeepsNoLostStoreUntilTheRejoin) {
+  ExpectRemovalBesideSizeUpdate(O_RDWR);
+}
+
+TEST_P(PageReadTakeoverTest, RunningSizeUpdateKeepsNoCleanPageUntilTheRejoin) {
+  ExpectRemovalBesideSizeUpdate(O_RDONLY);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, PageReadTakeoverTest, testing::Bool(), GetFencingModeName);

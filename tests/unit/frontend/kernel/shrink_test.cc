@@ -210,6 +210,21 @@ TEST_P(KernelShrinkTest, LookupBeforeTheFirstReadableOpenZeroesNoData) {
   EXPECT_EQ(AppendBesideQuery(OpenInKernel(O_WRONLY), 1000, 2, kernel_->Open(O_WRONLY)), data_[0]);
 }
 
+// Bug 2551.
+TEST_P(KernelShrinkTest, LookupOfAClosedFileSetsItsSizeAndZeroesNoLaterData) {
+  const Descriptor closed = OpenInKernel(O_RDONLY);
+  ASSERT_OK(Run(kernel_->Close(closed)));
+  ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+  closed.file->page_truncation_delay = 2s;
+  const auto lookup = world_.Start(process_, kernel_->LookUpSize());
+  ASSERT_TRUE(world_.RunUntil([&] { return closed.file->size == kTruncatedSize; }, 1s));
+  const Descriptor writer = OpenInKernel(O_RDWR);
+  AppendInKernel(writer);
+  StoreByte(writer, 0);
+  ASSERT_TRUE(world_.RunUntil([&] { return lookup->has_value(); }, 5s));
+  EXPECT_EQ(ReadText(second_, "file").at(kTruncatedSize), data_[0]);
+}
+
 TEST_P(KernelShrinkTest, AppendBesideAMappingFollowsAPeersTruncation) {
   const Descriptor appender = OpenInKernel(O_WRONLY | O_APPEND);
   ASSERT_OK(Run(kernel_->FaultPage(OpenInKernel(O_RDONLY), 0)));

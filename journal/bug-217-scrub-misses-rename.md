@@ -18,3 +18,7 @@ all visited inodes, which takes tens of GB.
 **Open.** A file that is renamed past all ten walks is missed, and in the leaves that looks like a create and an unlink.
 It has then passed through a leaf that changed between the last two walks. 0aaf361 listed those directories as unverified and exited
 with 8. It was undone, since no scrub during an ingest could then succeed. `tests/regression/bug_217_scrub_misses_rename.py` is an expected failure.
+
+A walk of a temporary snapshot would end that. `scrub` works on the device, without a mount and without the
+node's transactions, so it cannot create one. The snapshot would also retain all deleted files of the volume for the days that a scrub takes.
+A scrub of a project's snapshot, by its path, misses nothing.

@@ -1,4 +1,4 @@
-"""scrub reports damage in the root directory of a volume whose upgrade is unfinished."""
+"""scrub reports no damage in the root directory of a volume whose upgrade is unfinished."""
 
 import os
 import signal
@@ -9,7 +9,7 @@ from harness import expect_true, register_case, wait_until
 SUPERBLOCK_COPY_SECTOR = 128
 
 
-@register_case(wrong_result=r'scrub exited with 4: bad_record: "/"')
+@register_case()
 def check_unfinished_upgrade_is_no_damage(cluster):
     serve_frozen_volume(cluster, "release-6eb1039")
     if cluster.is_control:

@@ -26,6 +26,25 @@ bool HasLowestLiveSlot(const Membership& membership) {
   return true;
 }
 
+const SnapshotEntry* FindCompleteSnapshot(const Catalog& catalog, const ProjectEntry& project,
+                                          const std::string& name) {
+  const SnapshotEntry* const entry = catalog.FindSnapshot(project.id, name);
+  return entry != nullptr && entry->state == SnapshotState::kComplete ? entry : nullptr;
+}
+
+// Whether the newest snapshot of the schedule is later than `first`, and is of another period.
+bool IsFollowedByOtherPeriod(const Catalog& catalog, const SnapshotEntry& first,
+                             SnapshotOrigin origin) {
+  const SnapshotEntry* newest = &first;
+  for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
+    if (entry.project == first.project && entry.origin == origin && entry.epoch > newest->epoch &&
+        entry.state == SnapshotState::kComplete) {
+      newest = &entry;
+    }
+  }
+  return !newest->name.starts_with(first.name);
+}
+
 class SnapshotMaintainer {
  public:
   SnapshotMaintainer(Session& session, CatalogReader& reader)
@@ -51,6 +70,13 @@ class SnapshotMaintainer {
   }
 
  private:
+  struct ScheduleState {
+    // It gets no further snapshot, even if a user deletes its own.
+    std::string completed_period;
+    // A clock that was ahead has used its name.
+    std::string repeated_period;
+  };
+
   // Failures are repeated after the next heartbeat.
   Task<> FinishDeletions(const Catalog& catalog) {
     const Duration timeout = session_.GetVolume().GetTiming().max_call_time;
@@ -91,33 +117,66 @@ class SnapshotMaintainer {
     }
   }
 
+  // Returns the name of the snapshot that `period` still needs, or the empty string.
+  std::string FindDueName(const Catalog& catalog, const ProjectEntry& project,
+                          SnapshotOrigin origin, const std::string& period) {
+    if (GetKeepCount(project, origin) == 0) {
+      schedules_.erase({project.root, origin});
+      return {};
+    }
+    ScheduleState& state = schedules_[{project.root, origin}];
+    if (state.completed_period == period) {
+      return {};
+    }
+    const SnapshotEntry* existing = FindCompleteSnapshot(catalog, project, period);
+    if (existing == nullptr) {
+      return period;
+    }
+    if (!IsFollowedByOtherPeriod(catalog, *existing, origin)) {
+      state.completed_period = period;
+      return {};
+    }
+    // Clocks that differ by less than a heartbeat cause no second snapshot.
+    if (std::exchange(state.repeated_period, period) != period) {
+      return {};
+    }
+    std::string name;
+    for (int number = 2; existing != nullptr; ++number) {
+      name = fmt::format("{}-{}", period, number);
+      existing = FindCompleteSnapshot(catalog, project, name);
+    }
+    return name;
+  }
+
   // All of them share one cut.
   Task<> CreateDueSnapshots(const Catalog& catalog) {
     if (runtime_.Now() < retry_time_) {
       co_return;
     }
     const int64_t now = runtime_.GetWallTime();
-    std::vector<SnapshotEntry> begun;
+    std::vector<std::pair<InodeId, SnapshotEntry>> begun;
     for (const ProjectEntry& project : catalog.GetProjects()) {
       for (const SnapshotOrigin origin : kScheduledOrigins) {
-        const SnapshotEntry request = {.origin = origin, .name = GetScheduledName(origin, now)};
-        const SnapshotEntry* const existing = catalog.FindSnapshot(project.id, request.name);
-        if (GetKeepCount(project, origin) == 0 ||
-            (existing != nullptr && existing->state == SnapshotState::kComplete)) {
+        const std::string period = GetScheduledName(origin, now);
+        const SnapshotEntry request = {.origin = origin,
+                                       .name = FindDueName(catalog, project, origin, period)};
+        if (request.name.empty()) {
           continue;
         }
         Result<SnapshotEntry> entry =
             co_await BeginSnapshot(session_, reader_, project.root, request);
         if (entry) {
-          begun.push_back(std::move(*entry));
+          begun.emplace_back(project.root, std::move(*entry));
         } else if (entry.error().code != EEXIST) {
           ReportFailure(request, entry.error());
         }
       }
     }
-    for (const SnapshotEntry& entry : begun) {
+    for (const auto& [root, entry] : begun) {
       if (const Status status = co_await CompleteSnapshot(session_, reader_, entry); !status) {
         ReportFailure(entry, status.error());
+      } else {
+        schedules_[{root, entry.origin}].completed_period = GetScheduledName(entry.origin, now);
       }
     }
   }
@@ -132,6 +191,8 @@ class SnapshotMaintainer {
   Runtime& runtime_;
   // By retention block: when the call that creates an incomplete snapshot has timed out.
   std::map<BlockPointer, Instant> completion_deadlines_;
+  // By the project's root.
+  std::map<std::pair<InodeId, SnapshotOrigin>, ScheduleState> schedules_;
   Instant retry_time_{};
 };
 

@@ -55,10 +55,13 @@ Result<Exposure> FindExposure(const SourceFile& source, const OwnedDescriptor& t
     return *parent;
   }
   ASSIGN_OR_RETURN(struct stat status, target.ReadStatus());
-  ASSIGN_OR_RETURN(const std::string source_acl, ReadAccessAcl(source.descriptor));
+  const Result<std::string> source_acl = ReadAccessAcl(source.descriptor);
+  struct stat source_status = source.status;
+  // An unreadable ACL may deny everybody. The completion of the directory reports it.
+  source_status.st_mode &= source_acl ? ~mode_t{0} : mode_t{S_IRWXU};
   // The copies have the caller's group on request.
   status.st_gid = options.skips_owners ? source.status.st_gid : status.st_gid;
-  const Grants allowed = ListGrants(source.status, source_acl);
+  const Grants allowed = ListGrants(source_status, source_acl.value_or(""));
   // The check of the directory reports a damaged ACL, which admits nobody.
   const Grants granted = ListGrants(status, ReadAccessAcl(target).value_or(""));
   const Principal owner = {ACL_USER, status.st_uid};

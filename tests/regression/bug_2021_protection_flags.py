@@ -140,3 +140,22 @@ def check_publisher_is_refused(cluster):
         expect_equal(
             outcomes, ["EPERM"] * 4 + ["ok"], f"the outcomes for {len(data)} bytes"
         )
+
+
+@register_case()
+def check_access_reports_immutable_inode(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    os.mkdir(f"{peer}/directory")
+    for name in "file", "log", "directory/file":
+        write_file(f"{peer}/{name}", b"data")
+    for name, flags in ("file", IMMUTABLE_FLAG), ("directory", IMMUTABLE_FLAG), ("log", APPEND_FLAG):
+        update_flags(f"{peer}/{name}", flags)
+    names = ("file", "directory", "directory/.", "directory/..", "directory/file", "log")
+    for uses_effective_ids in False, True:
+        writable = [
+            name
+            for name in names
+            if os.access(f"{node}/{name}", os.W_OK, effective_ids=uses_effective_ids)
+        ]
+        expect_equal(writable, ["directory/..", "directory/file", "log"], "the writable names")
+    expect_equal([name for name in names if not os.access(f"{node}/{name}", os.R_OK)], [], "R_OK")

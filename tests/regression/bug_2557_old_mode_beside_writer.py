@@ -7,6 +7,7 @@ The control keeps the file open without writing.
 import os
 import time
 
+import acls
 from harness import (
     expect_equal,
     get_outcome,
@@ -49,13 +50,15 @@ def start_writer_and_user(cluster, mode):
     os.chmod(f"{node}/log", mode)
     user = cluster.start_client()
     user.run_call(os.chdir, node)
+    # The user may be unable to import this module's dependencies.
+    user.run_call(open_and_close, "log")
     user.run_call(set_user, USER_ID)
     cluster.start_client().start_call(append_lines, f"{node}/log", cluster.is_control)
     wait_until(lambda: os.stat(f"{node}/log").st_size > 0, "the writer has started")
     return f"{peer}/log", user
 
 
-@register_case("chmod", "chown", wrong_result=r"the opens after the change: \['EACCES'")
+@register_case("chmod", "chown")
 def check_granted_access_applies(cluster, variant):
     path, user = start_writer_and_user(cluster, 0o600)
     for _ in range(ROUND_COUNT):
@@ -67,7 +70,7 @@ def check_granted_access_applies(cluster, variant):
         wait_until(lambda: user.run_call(list_access_results, "log") == [False], "it is private")
 
 
-@register_case(wrong_result=r"the results of access after the chmod: \[(False, )?True\]")
+@register_case()
 def check_revoked_access_applies(cluster):
     path, user = start_writer_and_user(cluster, 0o644)
     for _ in range(ROUND_COUNT):
@@ -76,3 +79,22 @@ def check_revoked_access_applies(cluster):
         expect_equal(results, [False], "the results of access after the chmod")
         os.chmod(path, 0o644)
         wait_until(lambda: user.run_call(list_access_results, "log") == [True], "it is readable")
+
+
+@register_case("bind_mount", "local_acl")
+def check_change_without_lookup_or_attributes_applies(cluster, variant):
+    """A file's bind mount needs no LOOKUP, and the reply to SETXATTR has no mode."""
+    path, user = start_writer_and_user(cluster, 0o600)
+    local_path = name = f"{cluster.get_mount_point('node')}/log"
+    if variant == "bind_mount":
+        write_file(name := f"{cluster.directory}/log", b"")
+        cluster.run_command("mount", "--bind", local_path, name).check_returncode()
+    try:
+        for permissions in (4, 0) * ROUND_COUNT:
+            acl = acls.encode_acl(users={USER_ID: 4}, mask=permissions)
+            os.setxattr(path if variant == "bind_mount" else local_path, acls.ACCESS_ACL, acl)
+            results = user.run_call(list_access_results, name)
+            expect_equal(results, [permissions == 4], "the results of access after the change")
+    finally:
+        if variant == "bind_mount":
+            cluster.run_command("umount", name)

@@ -20,7 +20,7 @@ def start_queries(path):
         time.sleep(0.01)
 
 
-@register_case(wrong_result=r"a group member's new file: 'EACCES'", is_intermittent=True)
+@register_case()
 def check_group_applies_beside_waiting_calls(cluster):
     cluster.require_call_counters()
     [peer] = cluster.start_nodes("peer", lease_seconds=60)

@@ -4,10 +4,11 @@
 
 namespace diskbound {
 
-void AclQueries::RecordAttributes(pid_t thread_id, uint64_t node_id, bool has_acl,
+void AclQueries::RecordAttributes(pid_t thread_id, uint64_t node_id, const Attributes& attributes,
                                   const TrackedCallPointer& call, bool is_helper) {
   const bool is_inspectable = call && call->call.GetPathArguments();
-  checks_.Insert(thread_id, {node_id, has_acl, is_helper, is_inspectable, call});
+  checks_.Insert(thread_id, {node_id, attributes.acl_checksum, attributes.has_acl, is_helper,
+                             is_inspectable, call});
 }
 
 Task<AclQueries::Evidence> AclQueries::FindEvidence(pid_t thread_id, uint64_t node_id,
@@ -20,6 +21,12 @@ Task<AclQueries::Evidence> AclQueries::FindEvidence(pid_t thread_id, uint64_t no
     calls_.EndCall(thread_id);
     const bool is_predicted = tracked && tracked->call.IsAnyOf({SYS_getxattr, SYS_lgetxattr});
     co_return Evidence{.walk = is_predicted ? tracked->walk : nullptr};
+  }
+  // The kernel gives the answer to other threads too, whose calls may have begun after a change.
+  // It drops an answer to this request if one of those finds the change later.
+  if (!permissions_.IsLatestAcl(node_id, check.acl_checksum)) {
+    calls_.EndCall(thread_id);
+    co_return Evidence();
   }
   const TrackedCallPointer expected = check.call.lock();
   if (const TrackedCallPointer tracked = calls_.ContinueWithAclQuery(thread_id, expected)) {

@@ -7,6 +7,7 @@
 
 #include "base/bounded_cache.h"
 #include "frontend/callers/call_tracker.h"
+#include "frontend/dentries/kernel_permissions.h"
 
 namespace diskbound {
 
@@ -20,10 +21,11 @@ class AclQueries {
     PathWalkPointer walk;
   };
 
-  AclQueries(CallTracker& calls, WorkerPool& workers) : calls_(calls), workers_(workers) {}
+  AclQueries(CallTracker& calls, WorkerPool& workers, const KernelPermissions& permissions)
+      : calls_(calls), workers_(workers), permissions_(permissions) {}
 
   // Records the reply to a GETATTR of `call`. With `is_helper`, the thread is the node's own.
-  void RecordAttributes(pid_t thread_id, uint64_t node_id, bool has_acl,
+  void RecordAttributes(pid_t thread_id, uint64_t node_id, const Attributes& attributes,
                         const TrackedCallPointer& call, bool is_helper);
   // Records a request that cannot come between a permission check's GETATTR and GETXATTR.
   void EndCheck(pid_t thread_id) {
@@ -38,6 +40,7 @@ class AclQueries {
  private:
   struct Check {
     uint64_t node_id = 0;
+    uint64_t acl_checksum = 0;
     bool has_acl = false;
     bool is_helper = false;
     // Whether reading the thread's system call has succeeded, and so does not block.
@@ -47,6 +50,7 @@ class AclQueries {
 
   CallTracker& calls_;
   WorkerPool& workers_;
+  const KernelPermissions& permissions_;
   BoundedCache<pid_t, Check> checks_{kThreadHistorySize};
 };
 

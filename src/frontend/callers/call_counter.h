@@ -36,9 +36,9 @@ class CallCounterSource {
  public:
   virtual ~CallCounterSource() = default;
 
-  // How many counters may exist at a time; 0 if the host has none.
+  // How many counters may be kept between calls; 0 if the host has none.
   [[nodiscard]] virtual size_t GetMaxCounterCount() const = 0;
-  // Thread-safe.
+  // Thread-safe. Returns null while too many counters exist.
   [[nodiscard]] virtual std::shared_ptr<CallCounter> OpenCounter(pid_t thread_id) const = 0;
 };
 

@@ -124,6 +124,15 @@ std::optional<uint64_t> SystemCall::GetWriteOffset() const {
                                                             : std::nullopt;
 }
 
+int SystemCall::GetAccessMode() const {
+#ifdef SYS_access
+  if (number == SYS_access) {
+    return static_cast<int>(arguments[1]);
+  }
+#endif
+  return IsAnyOf({SYS_faccessat, SYS_faccessat2}) ? static_cast<int>(arguments[2]) : 0;
+}
+
 std::optional<int> SystemCall::GetOpenFlags() const {
   switch (number) {
 #ifdef SYS_open

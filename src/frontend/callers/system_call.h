@@ -46,6 +46,8 @@ struct SystemCall {
   [[nodiscard]] std::optional<uint64_t> GetReadOffset() const;
   // Likewise for the write(2) family.
   [[nodiscard]] std::optional<uint64_t> GetWriteOffset() const;
+  // Returns the mode of access(2) or faccessat(2), and 0 for any other call.
+  [[nodiscard]] int GetAccessMode() const;
   // Returns the flags of open(2), creat(2) or openat(2).
   [[nodiscard]] std::optional<int> GetOpenFlags() const;
   // Returns the paths that the call walks, or nothing if they are unknown.

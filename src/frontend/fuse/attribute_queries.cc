@@ -1,4 +1,5 @@
 // GETATTR. The kernel also sends it before each permission check, so for every directory of a path.
+#include <absl/strings/match.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -78,6 +79,44 @@ Task<TrackedCallPointer> IdentifyCall(Request& request, fuse_ino_t node_id, bool
   co_return std::make_shared<TrackedCall>(call);
 }
 
+// The kernel does not know the flags of chattr(1), and this is the last request of access(2).
+Task<Status> CheckAccessCall(Request& request, SystemCall call, const Attributes& attributes) {
+  if (!attributes.flags.is_immutable || (call.GetAccessMode() & W_OK) == 0) {
+    co_return Status();
+  }
+  const auto read_stack = std::bind_front(ReadKernelStack, request.GetThreadId());
+  const std::string stack =
+      (co_await request.GetMount().workers.RunFunction(read_stack)).value_or("");
+  // The call also checks the directories of its path, and the lower files of an overlay.
+  const bool is_subject = stack.empty() ? !S_ISDIR(attributes.mode)
+                                        : !absl::StrContains(stack, " filename_lookup") &&
+                                              !absl::StrContains(stack, " user_path_at") &&
+                                              !absl::StrContains(stack, " ovl_");
+  co_return is_subject ? MakeError(EPERM) : Status();
+}
+
+Task<Result<Attributes>> ReadForReply(Request& request, KernelInode inode, TrackedCall& tracked,
+                                      bool is_permission_check, bool is_seek) {
+  MountState& mount = request.GetMount();
+  const pid_t thread_id = request.GetThreadId();
+  const auto read = [&] {
+    return is_permission_check
+               ? QueryPermissions(mount, inode, thread_id, tracked.walk)
+               : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek, tracked.walk);
+  };
+  CO_ASSIGN_OR_RETURN(Attributes attributes, co_await read());
+  if (!is_seek &&
+      co_await mount.permissions.PrepareReply(KernelPermissions::RequestType::kAttributeQuery,
+                                              thread_id, inode.node_id, attributes)) {
+    // The walk may have older values than the kernel now has.
+    mount.calls.EndCall(thread_id);
+    tracked.walk = nullptr;
+    CO_ASSIGN_OR_RETURN(attributes, co_await read());
+  }
+  CO_RETURN_IF_ERROR(co_await CheckAccessCall(request, tracked.call, attributes));
+  co_return attributes;
+}
+
 Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, bool is_seek) {
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
@@ -85,7 +124,7 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   if (mount.kernel.IsWritebackThread(thread_id)) {
     CO_ASSIGN_OR_RETURN(const Attributes attributes,
                         co_await QueryPermissions(mount, inode, thread_id, nullptr));
-    mount.acl_queries.RecordAttributes(thread_id, node_id, attributes.has_acl, nullptr,
+    mount.acl_queries.RecordAttributes(thread_id, node_id, attributes, nullptr,
                                        /*is_helper=*/true);
     co_return attributes;
   }
@@ -103,9 +142,7 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
     is_permission_check = co_await mount.calls.IsInPermissionCheck(thread_id, *tracked);
   }
   Result<Attributes> attributes =
-      co_await (is_permission_check
-                    ? QueryPermissions(mount, inode, thread_id, tracked->walk)
-                    : mount.kernel_cache.GetAttributes(inode, thread_id, is_seek, tracked->walk));
+      co_await ReadForReply(request, inode, *tracked, is_permission_check, is_seek);
   if (!attributes) {
     mount.calls.EndCall(thread_id);
   }
@@ -119,7 +156,7 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
     CO_RETURN_IF_ERROR(co_await UpdateDirectoryPath(request, call, node_id, attributes->parent));
   }
   if (attributes) {
-    mount.acl_queries.RecordAttributes(thread_id, node_id, attributes->has_acl, tracked,
+    mount.acl_queries.RecordAttributes(thread_id, node_id, *attributes, tracked,
                                        mount.kernel.IsRefreshThread(thread_id));
   }
   co_return attributes;

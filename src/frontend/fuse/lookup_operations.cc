@@ -79,6 +79,8 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   if (node_id == 0) {
     node_id = mount.node_ids.AddLookup(key, excluded_node_id);
   }
+  co_await mount.permissions.PrepareReply(KernelPermissions::RequestType::kLookup, thread_id,
+                                          node_id, attributes);
   if (S_ISREG(attributes.mode)) {
     attributes.size = co_await PrepareReplySize(request, {attributes.id, node_id}, attributes.size);
   }

@@ -8,8 +8,8 @@ namespace diskbound {
 namespace {
 
 // `write.range` has the size of `data`.
-Task<Status> WriteAndReply(Request& request, KernelWrite write, std::span<const uint8_t> data,
-                           WriteOptions options) {
+Task<Status> WriteAndReply(Request& request, InodeId id, KernelWrite write,
+                           std::span<const uint8_t> data, WriteOptions options) {
   const auto change = [&]() -> Task<Status> {
     const std::optional<uint64_t> offset =
         write.kind == KernelWrite::Kind::kAppend ? std::nullopt : std::optional(write.range.begin);
@@ -24,6 +24,9 @@ Task<Status> WriteAndReply(Request& request, KernelWrite write, std::span<const 
                    (write.kind == KernelWrite::Kind::kPossibleAppend &&
                     request.GetMount().write_positions.MayHaveAppender(write.handle)))) {
       request.GetMount().kernel_cache.RecordAppend(write.handle);
+    }
+    if (write.kind != KernelWrite::Kind::kWriteback) {
+      co_await request.GetMount().permissions.WaitForRefresh(id);
     }
     co_return status;
   };
@@ -72,7 +75,7 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
     mount.page_expiry.RecordAppend(node_id);
   }
   const auto write = [&](WriteOptions part_options) {
-    return WriteAndReply(request,
+    return WriteAndReply(request, request.GetInode(node_id),
                          {kind, file.fh, request.GetThreadId(), MakeByteRange(offset, data.size())},
                          data, std::move(part_options));
   };

@@ -186,11 +186,14 @@ Status WriteDirtyPages(const HelperMount& mount, const HelperCall::Arguments& in
   return {};
 }
 
-Status RequestAttributes(const HelperMount& mount, const HelperCall::Arguments& inode) {
+Result<uint64_t> RefreshPermissions(const HelperMount& mount, const HelperCall::Arguments& inode) {
   ASSIGN_OR_RETURN(const int descriptor, OpenKernelInode(mount, inode));
   const absl::Cleanup close_file = [&] { close(descriptor); };
-  RETURN_IF_ERROR(ReadStatus(descriptor, "", AT_STATX_FORCE_SYNC));
-  return {};
+  // This call returns the values in the reply, even if the kernel discards it.
+  ASSIGN_OR_RETURN(const struct statx replied, ReadStatus(descriptor, "", AT_STATX_FORCE_SYNC));
+  ASSIGN_OR_RETURN(const struct statx cached, ReadStatus(descriptor, ""));
+  return replied.stx_mode == cached.stx_mode && replied.stx_uid == cached.stx_uid &&
+         replied.stx_gid == cached.stx_gid;
 }
 
 // Returns the kernel's size of `inode`. If that exceeds `max_size`, requests the attributes too.
@@ -312,8 +315,6 @@ Status ExecuteCallWithoutResult(const HelperMount& mount, const HelperCall& call
                               fuse_notify_inval_entry_out{.parent = node_id, .namelen = 1},
                               {name.data(), name.size()}, ENOTDIR);
     }
-    case HelperCall::Type::kRefreshAttributes:
-      return RequestAttributes(mount, arguments);
     case HelperCall::Type::kOpenPath:
       CloseDeviceInThread(mount);
       return OpenInMount(mount, call.path, O_PATH).map([](int descriptor) { close(descriptor); });
@@ -352,6 +353,9 @@ Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& c
   }
   if (call.arguments.type == HelperCall::Type::kRefreshLinkCount) {
     return RefreshLinkCount(mount, call.arguments);
+  }
+  if (call.arguments.type == HelperCall::Type::kRefreshPermissions) {
+    return RefreshPermissions(mount, call.arguments);
   }
   if (call.arguments.type == HelperCall::Type::kCopyToMappedBuffer) {
     return CopyToMappedBuffer(mount, call.arguments);

@@ -21,8 +21,8 @@ struct HelperCall {
     kHoldInodeLock,
     kReadSize,
     kRefreshLinkCount,
-    // Like fstat(2).
-    kRefreshAttributes,
+    // Implements LinuxKernel::RefreshPermissions.
+    kRefreshPermissions,
     // Opens `path` with O_PATH.
     kOpenPath,
     // Returns the inode number of OpenCallerPath for `path`, or 0 if that is outside the mount.
@@ -67,8 +67,9 @@ dev_t ReadCachedDevice(const std::string& path);
 uint64_t ReadNodeId(const std::string& path);
 
 // Blocks until `call` has ended. Returns the size for kReadSize, the count for kRefreshLinkCount, a
-// MappingUse for kCopyToMappedBuffer, an inode number for kResolvePath, and otherwise 0. A thread
-// can make only one call, which may close `mount.fuse_descriptor` for that thread.
+// bool for kRefreshPermissions, a MappingUse for kCopyToMappedBuffer, an inode number for
+// kResolvePath, and otherwise 0. A thread can make only one call, which may close
+// `mount.fuse_descriptor` for that thread.
 Result<uint64_t> ExecuteHelperCall(const HelperMount& mount, const HelperCall& call);
 
 }  // namespace diskbound

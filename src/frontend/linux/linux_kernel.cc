@@ -115,11 +115,10 @@ Task<Result<uint64_t>> LinuxKernel::RefreshLinkCount(KernelInode inode) {
   return RunRefresh(MakeHelperCall(HelperCall::Type::kRefreshLinkCount, inode));
 }
 
-Task<Status> LinuxKernel::RefreshAttributes(InodeId id) {
-  if (const KernelInode inode = {id, node_ids_.FindNodeId({id})}; inode.node_id != 0) {
-    std::ignore = co_await RunRefresh(MakeHelperCall(HelperCall::Type::kRefreshAttributes, inode));
-  }
-  co_return Status();
+Task<Result<bool>> LinuxKernel::RefreshPermissions(KernelInode inode) {
+  const Result<uint64_t> result =
+      co_await RunRefresh(MakeHelperCall(HelperCall::Type::kRefreshPermissions, inode));
+  co_return result.map([](uint64_t value) { return value != 0; });
 }
 
 bool LinuxKernel::IsRefreshThread(pid_t thread_id) {

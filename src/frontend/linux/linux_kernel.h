@@ -22,8 +22,9 @@ class LinuxKernel final : public Kernel {
   // `request_count` is the number of requests that the node has received and not answered.
   LinuxKernel(HelperProcess& helper, NodeIdTable& node_ids, const size_t& request_count);
 
-  // Makes the kernel request the attributes of `id`. Never fails, so that no recall repeats it.
-  Task<Status> RefreshAttributes(InodeId id);
+  // Makes the kernel forget the ACLs of `inode` and request its attributes. Returns whether the
+  // kernel then has the mode, owner and group of the reply.
+  Task<Result<bool>> RefreshPermissions(KernelInode inode);
   [[nodiscard]] bool IsRefreshThread(pid_t thread_id);
   // `fuse_descriptor` is the session's descriptor of /dev/fuse, or -1 once that is no longer read.
   void SetDescriptor(int fuse_descriptor) { fuse_descriptor_ = fuse_descriptor; }

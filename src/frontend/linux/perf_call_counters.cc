@@ -57,8 +57,10 @@ int OpenThreadFile(pid_t thread_id, std::string_view name) {
 
 class PerfCallCounter final : public CallCounter {
  public:
-  PerfCallCounter(PerfCallCounters::TracepointIds tracepoint_ids, pid_t thread_id)
-      : thread_id_(thread_id),
+  PerfCallCounter(PerfCallCounters::TracepointIds tracepoint_ids, pid_t thread_id,
+                  std::shared_ptr<void> token)
+      : token_(std::move(token)),
+        thread_id_(thread_id),
         entry_event_(OpenPerfEvent(tracepoint_ids[0], thread_id, -1)),
         exit_event_(OpenPerfEvent(tracepoint_ids[1], thread_id, entry_event_)),
         call_file_(OpenThreadFile(thread_id, "syscall")) {}
@@ -95,6 +97,7 @@ class PerfCallCounter final : public CallCounter {
   }
 
  private:
+  const std::shared_ptr<void> token_;
   const pid_t thread_id_;
   const int entry_event_;
   const int exit_event_;
@@ -115,7 +118,7 @@ PerfCallCounters::PerfCallCounters(CallCounterState state) : state_(state) {
     state_ = CallCounterState::kNoTracepoints;
     return;
   }
-  const auto counter = std::make_shared<PerfCallCounter>(tracepoint_ids_, gettid());
+  const auto counter = std::make_shared<PerfCallCounter>(tracepoint_ids_, gettid(), counter_token_);
   if (counter->ReadCount().value_or(CallCounter::Reading()).event_count == 0) {
     state_ = CallCounterState::kNoPerfEvents;
     return;
@@ -127,12 +130,16 @@ PerfCallCounters::PerfCallCounters(CallCounterState state) : state_(state) {
 size_t PerfCallCounters::GetMaxCounterCount() const {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  // Leaves over half of the descriptors for other uses.
+  // With those of running calls, this leaves half of the descriptors for other uses.
   return own_counter_ ? std::min<size_t>(limit.rlim_cur / 12, 4096) : 0;
 }
 
 std::shared_ptr<CallCounter> PerfCallCounters::OpenCounter(pid_t thread_id) const {
-  return std::make_shared<PerfCallCounter>(tracepoint_ids_, thread_id);
+  // A running call keeps its counter, also beyond GetMaxCounterCount.
+  if (static_cast<size_t>(counter_token_.use_count()) > GetMaxCounterCount() * 6 / 5) {
+    return nullptr;
+  }
+  return std::make_shared<PerfCallCounter>(tracepoint_ids_, thread_id, counter_token_);
 }
 
 }  // namespace diskbound

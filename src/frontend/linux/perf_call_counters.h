@@ -23,6 +23,8 @@ class PerfCallCounters final : public CallCounterSource {
  private:
   CallCounterState state_;
   TracepointIds tracepoint_ids_{};
+  // Each open counter has a reference.
+  const std::shared_ptr<void> counter_token_ = std::make_shared<bool>();
   // Keeps the tracepoints registered, because the first open and the last close take milliseconds.
   std::shared_ptr<CallCounter> own_counter_;
 };

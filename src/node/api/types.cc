@@ -18,6 +18,7 @@ Attributes MakeAttributes(InodeId id, const Inode& inode) {
           .change_time = inode.change_time,
           .parent = S_ISDIR(inode.mode) ? inode.parent : InodeId(),
           .has_acl = inode.access_control_list.block != kNoBlock,
+          .acl_checksum = inode.access_control_list.checksum,
           .flags = {inode.is_immutable, inode.is_append_only}};
 }
 

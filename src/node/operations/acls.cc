@@ -9,6 +9,7 @@
 #include "node/operations/call.h"
 #include "node/operations/path_operations.h"
 #include "node/operations/path_walk.h"
+#include "node/operations/permission_push.h"
 #include "node/operations/unnamed_file.h"
 #include "node/paths/directory_change.h"
 
@@ -42,13 +43,17 @@ Task<Status> ChangeAcl(Node& node, Session& session, const Credentials& caller, 
   CO_RETURN_IF_ERROR(co_await StoreIfUnnamed(node, id));
   DirectoryTimes times(session.GetReader());
   DirectoryChange change(node.directory_keys, session);
+  bool needs_push = false;
   const auto replace = [&](Transaction& transaction, FreeMethod free_method) -> Task<Status> {
     AttachedList<AclEntry> list;
     CO_ASSIGN_OR_RETURN(list.inode, co_await transaction.Read<Inode>(id.GetAddress()));
     CO_RETURN_IF_ERROR(CheckNotReclaimed(list.inode));
     CO_ASSIGN_OR_RETURN(const AclPointer previous, FindAcl(caller, list.inode.access_control_list));
     list.entries = *previous;
+    const Permissions permissions = GetPermissions(list.inode);
     CO_RETURN_IF_ERROR(ApplyAclChange(caller, type, value, list.inode, list.entries));
+    needs_push =
+        NeedsPermissionPush(permissions, GetPermissions(list.inode), list.entries != *previous);
     // Programs that copy a directory remove its default ACL whether or not it has one.
     if (value.empty() && list.entries == *previous) {
       co_return Status();
@@ -65,8 +70,12 @@ Task<Status> ChangeAcl(Node& node, Session& session, const Credentials& caller, 
     co_return co_await WriteAttachedList(session, transaction, id, &Inode::access_control_list,
                                          list, free_method);
   };
-  co_return co_await RunFreeingTransaction([&](TransactionBody body) { return change.Run(body); },
-                                           replace);
+  CO_RETURN_IF_ERROR(co_await RunFreeingTransaction(
+      [&](TransactionBody body) { return change.Run(body); }, replace));
+  if (needs_push) {
+    co_await PushPermissions(node, session, id);
+  }
+  co_return Status();
 }
 
 }  // namespace

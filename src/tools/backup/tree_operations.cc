@@ -32,7 +32,7 @@ Result<OwnedDescriptor> OpenOperationDirectory(const OwnedDescriptor& root, cons
   return directory;
 }
 
-// `fsck --repair` removes an entry from the source's base too, so no operation names that entry.
+// A repair of release 0.4.0 removed an entry from the source's base too, so no operation names it.
 Status RemoveBaseDirectory(const OwnedDescriptor& parent, const std::string& name) {
   if (Status status = CheckCall(unlinkat(parent.Get(), name.c_str(), AT_REMOVEDIR), "remove it");
       !HasErrorCode(status, ENOTEMPTY)) {

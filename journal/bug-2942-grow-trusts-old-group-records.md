@@ -1,7 +1,5 @@
 # Bug 2942: `grow` adds the group records that an earlier copy of the volume has left
 
-**State:** open.
-
 **Found by** an independent model tester, by reading the code, and shown on real mounts.
 
 **Symptom.** A volume is copied to a larger LUN with `dd`, grown and used there, as in a rehearsal of the array's replacement. It is then copied and grown again.
@@ -20,7 +18,10 @@ No synced file of the second copy was lost in four runs.
 `LoadOrCreateGroup` in `node/space/region_map.cc` prefers such a record to `Region::unwritten_groups`. Inferred: the timeouts come from the records' intents, whose stamps
 name journals or sequence numbers that the second copy has not reached.
 
-**Proposed fix.** Before `grow` raises `group_count`, let it read the group records of the added groups, one command per region, and replace each that decodes
-by a compare-and-write. It must read the volume record again after that read, so that it does not erase a record that a concurrent `grow` has put in use.
+**Fix.** Before `grow` raises `group_count`, it reads the first group record of each added region, which any used region has. If that exists, it reads the region's
+table, and erases each record by a compare-and-write, the first one last. It reads the volume record in between, and leaves the region alone if a concurrent `grow` has added it.
+`fsck --repair` corrects a volume that 0.4.0 has grown in this way.
+
+**Cost.** One read per 2 GiB that is added, beside the compare-and-write that each region already took. Reading every table would have been 50 GB for 400 TB.
 
 **Test.** `tests/regression/bug_2942_grow_trusts_old_group_records.py`.

@@ -1,4 +1,4 @@
-"""After a second copy of a volume to a larger LUN, grow adds the group records of the first copy.
+"""After a second copy of a volume to a larger LUN, grow added the group records of the first copy.
 
 The first copy has been grown and used, as in a rehearsal of the array's replacement.
 """
@@ -31,7 +31,7 @@ def grow_and_fill(cluster, megabytes):
     cluster.stop_nodes()
 
 
-@register_case(*SIZES, wrong_result=r"the exit code of fsck \(.*leaked_.*\): 4,")
+@register_case(*SIZES)
 def check_second_copy_can_grow(cluster, variant):
     lun_size, old_megabytes, new_megabytes = SIZES[variant]
     lun, image = f"{cluster.directory}/lun/segment-000", f"{cluster.directory}/old-lun"

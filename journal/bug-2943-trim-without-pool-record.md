@@ -1,7 +1,5 @@
 # Bug 2943: `trim` never ends on an idle node whose pool records are all in use
 
-**State:** open.
-
 **Found by** an independent model tester. A seeded scenario met it on a frozen volume with 4 pool records. It was then shown with the default of 64.
 
 **Symptom.** A volume is 96% full, and its free space is in fragments of 128 KiB. A program writes 7 MB to a temporary file and discards it. `trim` on that node
@@ -13,7 +11,6 @@ then runs without progress or output: 6 of 6 runs reached their timeout, and the
 `node/space/space_trimmer.cc` needs an unused pool record, and only waits for one. After a heartbeat interval it returns the same `next_group`,
 and `RequestTrim` in `cli/trim_command.cc` repeats the step without a limit.
 
-**Proposed fix.** Let the trimmer return an unreserved group to the bitmap (`AllocationPool::EvictGroup`) if no record is unused. Fail with `EBUSY` if the steps of a
-lease period have made no progress.
+**Fix.** If no record is unused, the trimmer returns an unreserved group to the bitmap. A step ends only after it has made progress, or with `ETIMEDOUT` after a lease period.
 
 **Test.** `tests/regression/bug_2943_trim_without_pool_record.py`.

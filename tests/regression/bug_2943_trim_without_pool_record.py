@@ -1,4 +1,4 @@
-"""trim never ends on an idle node whose pool records all hold fragments."""
+"""trim never ended on an idle node whose pool records all hold fragments."""
 
 import os
 import time
@@ -19,7 +19,7 @@ def punch_hole(descriptor, offset, size):
     assert result == 0
 
 
-@register_case(wrong_result=r"the exit code of trim after 15 s: 124,", is_intermittent=True)
+@register_case()
 def check_trim_ends_on_idle_node(cluster):
     (mount,) = cluster.start_nodes("node", size="700M", mkfs_arguments=("--slots", 4))
     filler = os.open(f"{mount}/filler", os.O_RDWR | os.O_CREAT)
@@ -35,8 +35,8 @@ def check_trim_ends_on_idle_node(cluster):
         os.write(temporary, bytes(TEMPORARY_SIZE))
         os.close(temporary)
 
-    result = cluster.run_command("timeout", 15, cluster.binary, "trim", mount)
-    expect_equal(result.returncode, 0, "the exit code of trim after 15 s")
+    result = cluster.run_command("timeout", 60, cluster.binary, "trim", mount)
+    expect_equal(result.returncode, 0, "the exit code of trim after 60 s")
 
 
 def wait_for_reclamation(cluster):

@@ -1,6 +1,7 @@
 #include "node/space/space_trimmer.h"
 
 #include "base/coverage.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 
@@ -8,7 +9,7 @@ Task<Result<trim_protocol::Step>> SpaceTrimmer::TrimFreeSpace(uint64_t first_gro
   constexpr uint64_t kRegionsPerRead = 256;
   // Unmaps with an unknown outcome keep their records, and half of the records end the incarnation.
   constexpr uint32_t kRecordDivisor = 4;
-  const Volume& volume = runner_.GetVolume();
+  Volume& volume = runner_.GetVolume();
   const Superblock& superblock = volume.GetSuperblock();
   if (volume.GetDevice().GetMaxUnmapSectorCount() == 0) {
     co_return MakeError(ENOTSUP);
@@ -38,18 +39,23 @@ Task<Result<trim_protocol::Step>> SpaceTrimmer::TrimFreeSpace(uint64_t first_gro
   CO_ASSIGN_OR_RETURN(const std::vector<SpaceCandidate> groups,
                       co_await FindFreeGroups(*region, first_group));
   const Instant deadline = volume.GetRuntime().Now() + superblock.GetHeartbeatInterval();
+  Backoff backoff(volume, /*max_factor=*/1);
   for (std::span rest = groups; !rest.empty();) {
     if (drain_.HasRuns()) {
       co_return MakeError(EBUSY);
     }
-    if (volume.GetRuntime().Now() > deadline) {
+    if (rest.size() < groups.size() && volume.GetRuntime().Now() > deadline) {
       step.next_group = rest.front().group;
       break;
     }
     const size_t count =
         std::min({rest.size(), max_group_count, pool_.GetRecords().GetUnusedRecordCount()});
     if (count == 0) {
-      co_await volume.GetRuntime().Sleep(volume.GetTiming().refill_poll_interval);
+      CO_ASSIGN_OR_RETURN(const bool is_evicted,
+                          co_await pool_.EvictGroup(reservations_.GetUnreservedCount()));
+      if (!is_evicted) {
+        CO_RETURN_IF_ERROR(co_await backoff.Wait());
+      }
       continue;
     }
     CO_ASSIGN_OR_RETURN(const uint64_t block_count, co_await TrimGroups(rest.first(count)));

@@ -11,10 +11,12 @@ namespace diskbound {
 // pool, which nobody else gets before a fence or a drain.
 class SpaceTrimmer {
  public:
-  SpaceTrimmer(TransactionRunner& runner, AllocationPool& pool, DamageMap& damage,
-               StrayWriteDrain& drain, SpaceMonitor& monitor, const PoolSizePolicy& size_policy)
+  SpaceTrimmer(TransactionRunner& runner, AllocationPool& pool,
+               const ReservationTracker& reservations, DamageMap& damage, StrayWriteDrain& drain,
+               SpaceMonitor& monitor, const PoolSizePolicy& size_policy)
       : runner_(runner),
         pool_(pool),
+        reservations_(reservations),
         damage_(damage),
         drain_(drain),
         monitor_(monitor),
@@ -34,6 +36,7 @@ class SpaceTrimmer {
 
   TransactionRunner& runner_;
   AllocationPool& pool_;
+  const ReservationTracker& reservations_;
   DamageMap& damage_;
   StrayWriteDrain& drain_;
   SpaceMonitor& monitor_;

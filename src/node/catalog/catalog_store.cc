@@ -1,6 +1,7 @@
 #include "node/catalog/catalog_store.h"
 
 #include "base/concurrency.h"
+#include "base/coverage.h"
 #include "node/space/bitmap.h"
 #include "node/volume/immutable_block.h"
 
@@ -94,7 +95,8 @@ Task<Status> CatalogEditor::ReplaceEntry(std::vector<Entry> CatalogPage::* list,
       } else {
         entries.erase(found);
       }
-      co_return co_await WritePage(index, std::move(pages[index]), ReserveAccess::kVolumeReserve);
+      co_return co_await WritePage(index, std::move(pages[index]), ReserveAccess::kVolumeReserve,
+                                   /*may_omit_copy=*/true);
     }
   }
   CHECK(entry);
@@ -105,7 +107,8 @@ Task<Status> CatalogEditor::ReplaceEntry(std::vector<Entry> CatalogPage::* list,
       co_return co_await WritePage(index, std::move(pages[index]),
                                    std::same_as<Entry, UsageBlockEntry>
                                        ? ReserveAccess::kVolumeReserve
-                                       : ReserveAccess::kNone);
+                                       : ReserveAccess::kNone,
+                                   /*may_omit_copy=*/false);
     }
   }
   co_return MakeError(ENOSPC, "the catalog is full, with {} projects and {} snapshots",
@@ -113,7 +116,7 @@ Task<Status> CatalogEditor::ReplaceEntry(std::vector<Entry> CatalogPage::* list,
 }
 
 Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
-                                      ReserveAccess reserve_access) {
+                                      ReserveAccess reserve_access, bool may_omit_copy) {
   CatalogRoot root = catalog_->GetRoot();
   if (page_index < root.pages.size()) {
     for (const BlockNumber block : root.pages[page_index].blocks | std::views::filter(IsPageCopy)) {
@@ -129,11 +132,39 @@ Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
     const Bytes contents = EncodeBlock(page).value();
     CatalogPagePointer& pointer = root.pages[page_index];
     pointer.checksum = ComputeChecksum(contents, superblock_.volume_key);
+    pointer.blocks = {kNoBlock, kNoBlock};
     for (BlockNumber& block : pointer.blocks) {
-      CO_ASSIGN_OR_RETURN(block, co_await allocator_.AllocateBlock(transaction_, reserve_access));
+      const Result<BlockNumber> allocated =
+          co_await allocator_.AllocateBlock(transaction_, reserve_access);
+      if (HasErrorCode(allocated, ENOSPC) && may_omit_copy) {
+        if (IsPageCopy(pointer.blocks[0])) {
+          CountBranch("catalog.copy_omitted");
+          break;
+        }
+        blocked_page_index_ = page_index;
+      }
+      CO_ASSIGN_OR_RETURN(block, allocated);
       transaction_.WriteBlock(block, contents);
     }
   }
+  transaction_.Write(GetCatalogAddress(superblock_), root);
+  co_return Status();
+}
+
+Task<Status> CatalogEditor::FreePageCopy(Volume& volume, size_t page_index) {
+  CatalogRoot root = catalog_->GetRoot();
+  if (page_index >= root.pages.size() ||
+      !std::ranges::all_of(root.pages[page_index].blocks, IsPageCopy)) {
+    co_return MakeError(ENOSPC);
+  }
+  CatalogPagePointer& pointer = root.pages[page_index];
+  const BlockNumber block = std::exchange(pointer.blocks[1], kNoBlock);
+  // The copy that stays must be intact.
+  CO_RETURN_IF_ERROR(co_await ReadPage(volume, pointer));
+  CountBranch("catalog.copy_freed");
+  GroupMasks masks;
+  CO_RETURN_IF_ERROR(AddBlocks(superblock_, block, 1, masks));
+  Allocator::FreeOrReuseBlocks(transaction_, std::move(masks));
   transaction_.Write(GetCatalogAddress(superblock_), root);
   co_return Status();
 }

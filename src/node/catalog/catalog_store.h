@@ -51,19 +51,26 @@ class CatalogEditor {
   Task<Status> EraseProject(ProjectId id);
   Task<Status> EraseSnapshot(SnapshotIndex index);
 
+  // The page that the change could not replace, because not even the reserves had a block.
+  [[nodiscard]] std::optional<size_t> GetBlockedPageIndex() const { return blocked_page_index_; }
+  // Frees one of the page's two copies, so that a later transaction has a block to replace it.
+  Task<Status> FreePageCopy(Volume& volume, size_t page_index);
+
  private:
   // Replaces the element of the pages' `list` whose `key` is `value` by `entry`, or removes it.
   template <typename Entry>
   Task<Status> ReplaceEntry(std::vector<Entry> CatalogPage::* list, uint16_t Entry::* key,
                             uint16_t value, std::optional<Entry> entry);
-  // `page_index` may be that of a new page.
-  Task<Status> WritePage(size_t page_index, CatalogPage page, ReserveAccess reserve_access);
+  // `page_index` may be that of a new page. With `may_omit_copy`, one free block is enough.
+  Task<Status> WritePage(size_t page_index, CatalogPage page, ReserveAccess reserve_access,
+                         bool may_omit_copy);
 
   const Superblock& superblock_;
   Allocator& allocator_;
   Transaction& transaction_;
   const CatalogPointer catalog_;
   GroupMasks freed_blocks_;
+  std::optional<size_t> blocked_page_index_;
 };
 
 }  // namespace diskbound

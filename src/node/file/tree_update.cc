@@ -316,7 +316,7 @@ Task<Result<bool>> TreeUpdate::RetainCoveredExtents(Transaction& transaction, co
   garbage.block_count = replaced_block_count_;
   garbage.extents = extents;
   CO_RETURN_IF_ERROR(co_await AddGarbageTree(session_, transaction, std::move(garbage),
-                                             ReserveAccess::kVolumeReserve));
+                                             GetRetentionAccess(transaction)));
   co_return true;
 }
 

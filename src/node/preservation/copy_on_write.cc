@@ -209,12 +209,10 @@ class CopyPlan {
     if (transaction_.GetRemovedTree() && !allocator.ExpectsSpace(copies_.size())) {
       co_return MakeError(ENOSPC);
     }
-    // The copies of accepted writes must not fail.
-    const ReserveAccess reserve_access =
-        transaction_.IsVisible() ? ReserveAccess::kNone : ReserveAccess::kVolumeReserve;
     for (PlannedCopy& copy : copies_) {
       // No block may be taken unless all are used.
-      Result<Reservation> reservation = co_await allocator.Reserve(1, reserve_access);
+      Result<Reservation> reservation =
+          co_await allocator.Reserve(1, GetRetentionAccess(transaction_));
       if (IsOutOfBlocks(reservation) && MayRemoveInPlace()) {
         co_return false;
       }

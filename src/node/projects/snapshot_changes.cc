@@ -44,14 +44,31 @@ SnapshotIndex ChooseSnapshotIndex(Runtime& runtime, const Catalog& catalog) {
 
 Task<Status> ChangeCatalog(Session& session, CatalogReader& reader, CatalogChange change,
                            Visibility visibility) {
-  co_return co_await session.Run(
-      [&](Transaction& transaction) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await reader.Read(transaction));
-        CatalogEditor editor(session.GetVolume().GetSuperblock(), session.GetAllocator(),
-                             transaction, catalog);
-        co_return co_await change(transaction, *catalog, editor);
-      },
-      visibility);
+  std::optional<size_t> blocked_page_index;
+  const auto run = [&](CatalogChange body, Visibility body_visibility) -> Task<Status> {
+    co_return co_await session.Run(
+        [&](Transaction& transaction) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await reader.Read(transaction));
+          CatalogEditor editor(session.GetVolume().GetSuperblock(), session.GetAllocator(),
+                               transaction, catalog);
+          const Status status = co_await body(transaction, *catalog, editor);
+          blocked_page_index = editor.GetBlockedPageIndex();
+          co_return status;
+        },
+        body_visibility);
+  };
+  const Status status = co_await run(change, visibility);
+  if (!HasErrorCode(status, ENOSPC) || !blocked_page_index) {
+    co_return status;
+  }
+  // The deletion of a snapshot may be the only way to free a block.
+  const auto free_copy = [&, page_index = *blocked_page_index](Transaction& /*transaction*/,
+                                                               const Catalog& /*catalog*/,
+                                                               CatalogEditor& editor) {
+    return editor.FreePageCopy(session.GetVolume(), page_index);
+  };
+  CO_RETURN_IF_ERROR(co_await run(free_copy, Visibility::kInternal));
+  co_return co_await run(change, visibility);
 }
 
 Task<Result<SnapshotEntry>> BeginSnapshot(Session& session, CatalogReader& reader, InodeId root,

@@ -5,6 +5,12 @@
 
 namespace diskbound {
 
+// For a block of `transaction` that a snapshot will retain. It would never return to a reserve, so
+// only the commit of accepted writes may use one, for which `write` has reserved as much.
+inline ReserveAccess GetRetentionAccess(const Transaction& transaction) {
+  return transaction.IsVisible() ? ReserveAccess::kNone : ReserveAccess::kVolumeReserve;
+}
+
 // Makes `transaction` write the new orphan `inode` to the block `id`, which it consumes.
 void WriteOrphan(Transaction& transaction, InodeId id, const Inode& inode);
 

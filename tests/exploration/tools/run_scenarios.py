@@ -11,11 +11,18 @@ sys.dont_write_bytecode = True
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "regression"))
 
 import run_regressions
+from backup_scenario import BackupScenario
 from harness import CASES, Case
 from load_scenario import LoadScenario
+from repair_scenario import RepairScenario
 from series_scenario import SeriesScenario
 
-SCENARIOS = {"series": SeriesScenario, "load": LoadScenario}
+SCENARIOS = {
+    "series": SeriesScenario,
+    "load": LoadScenario,
+    "backup": BackupScenario,
+    "repair": RepairScenario,
+}
 
 
 def run_seed(scenario_type, seed, settings, cluster):
@@ -36,9 +43,15 @@ def main():
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=10)
     parser.add_argument("--image", help="for series: upgrade tests/format/IMAGE.img.gz")
+    parser.add_argument(
+        "--old-binary", help="for backup and repair: runs the first rounds"
+    )
+    parser.add_argument("--damage-other-blocks", action="store_true", help="for repair")
     settings, other_arguments = parser.parse_known_args()
     for seed in range(settings.first_seed, settings.first_seed + settings.seed_count):
-        function = functools.partial(run_seed, SCENARIOS[settings.scenario], seed, settings)
+        function = functools.partial(
+            run_seed, SCENARIOS[settings.scenario], seed, settings
+        )
         CASES[f"exploration.{settings.scenario}.{seed}"] = Case(function, None)
     sys.argv[1:] = ["exploration.", *other_arguments]
     return run_regressions.main()

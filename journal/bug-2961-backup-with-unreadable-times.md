@@ -1,0 +1,14 @@
+# Bug 2961: a backup silently has the time 0 for a directory whose state is unreadable
+
+**Found by** an independent model tester. **State:** open. In release 0.4.0, the `send` failed and its repetition was right.
+
+**Symptom.** While the sector with a directory's times gives a medium error, snapshots show the mtime 0. `send` stores it and exits with 0.
+Once the sector works again, both snapshots agree, so an incremental backup does not correct the copy.
+
+**Promises.** Z1, Z3, N10 and B9.
+
+**Cause.** `SnapshotTree::ReadVersion` substitutes an empty `DirectoryState`, so that the entries stay readable. `has_substituted_times` does not reach `send`.
+
+**Proposed fix.** Add a flag to `FetchedFile`. `send` then fails and names the directory if the sector is unreadable, and prints a notice if a repair has lost the times for good.
+
+**Test.** `tests/regression/bug_2961_backup_with_unreadable_times.py`.

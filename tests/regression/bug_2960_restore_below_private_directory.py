@@ -28,15 +28,10 @@ def check_restored_file_stays_private(cluster):
 
     owner = cluster.start_client()
     owner.run_call(set_user, OWNER_ID)
-    assert (
-        owner.get_outcome(read_file, f"{project}/.snapshots/first/home/audit/notes")
-        == "EACCES"
-    )
+    assert owner.get_outcome(read_file, f"{project}/.snapshots/first/home/audit/notes") == "EACCES"
     if not cluster.is_control:
         owner.run_call(os.mkdir, f"{project}/home/audit")
-    cluster.run_command(
-        cluster.binary, "restore", f"{project}/.snapshots/first", project
-    )
+    cluster.run_command(cluster.binary, "restore", f"{project}/.snapshots/first", project)
     outcome = owner.get_outcome(read_file, f"{project}/home/audit/notes")
     expect_equal(
         "refused" if outcome in ("EACCES", "ENOENT") else outcome,

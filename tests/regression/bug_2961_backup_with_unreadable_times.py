@@ -36,9 +36,7 @@ def check_received_directory_has_its_time(cluster):
 
     run_diskbound(cluster, "snapshot", "create", f"{project}@second")
     prefix = f"{cluster.directory}/2-incremental"
-    run_diskbound(
-        cluster, "send", "-i", "@first", f"{project}@second", "--output", prefix
-    )
+    run_diskbound(cluster, "send", "-i", "@first", f"{project}@second", "--output", prefix)
     archives = sorted(glob.glob(f"{cluster.directory}/*.tar"))
     run_diskbound(cluster, "receive", f"{root}/copy", *archives)
     seconds = int(os.stat(f"{root}/copy/tiles").st_mtime)

@@ -31,9 +31,7 @@ def check_series_is_received(cluster, variant):
     if variant == "link":
         os.link(f"{project}/tiles/file", f"{root}/views/link")
     writer = cluster.start_client()
-    descriptor = writer.run_call(
-        os.open, f"{writer_root}/project/tiles/file", os.O_WRONLY
-    )
+    descriptor = writer.run_call(os.open, f"{writer_root}/project/tiles/file", os.O_WRONLY)
     writer.run_call(os.write, descriptor, b"unsynced")
     if cluster.is_control:
         writer.run_call(os.close, descriptor)
@@ -42,9 +40,7 @@ def check_series_is_received(cluster, variant):
     mark = get_outcome(os.getxattr, f"{project}/tiles/file", MARK_NAME)
     assert (mark == "ENODATA") == cluster.is_control, mark
     run_diskbound(cluster, "snapshot", "create", f"{project}@first")
-    run_diskbound(
-        cluster, "send", f"{project}@first", "--output", f"{cluster.directory}/1-full"
-    )
+    run_diskbound(cluster, "send", f"{project}@first", "--output", f"{cluster.directory}/1-full")
 
     if variant == "link":
         os.rename(f"{root}/views", f"{project}/views")
@@ -55,14 +51,10 @@ def check_series_is_received(cluster, variant):
         cluster.clear_faults()
     run_diskbound(cluster, "snapshot", "create", f"{project}@second")
     prefix = f"{cluster.directory}/2-incremental"
-    run_diskbound(
-        cluster, "send", "-i", "@first", f"{project}@second", "--output", prefix
-    )
+    run_diskbound(cluster, "send", "-i", "@first", f"{project}@second", "--output", prefix)
 
     archives = sorted(glob.glob(f"{cluster.directory}/*.tar"))
     result = cluster.run_command(cluster.binary, "receive", f"{root}/copy", *archives)
     error = result.stderr if result.returncode != 0 else ""
     expect_equal((result.returncode, error), (0, ""), "the result of receive")
-    expect_equal(
-        read_tree(f"{root}/copy"), read_tree(f"{project}/.snapshots/second"), "the copy"
-    )
+    expect_equal(read_tree(f"{root}/copy"), read_tree(f"{project}/.snapshots/second"), "the copy")

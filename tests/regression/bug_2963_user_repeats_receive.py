@@ -36,16 +36,10 @@ def check_received_backup_is_skipped(cluster, variant):
         write_file(f"{project}/{name}", b"data")
         run_diskbound(cluster, "snapshot", "create", f"{project}@{name}")
         prefix = f"{cluster.directory}/{name}"
-        run_diskbound(
-            cluster, "send", *base_arguments, f"{project}@{name}", "--output", prefix
-        )
+        run_diskbound(cluster, "send", *base_arguments, f"{project}@{name}", "--output", prefix)
         archives = sorted(glob.glob(f"{cluster.directory}/*.tar"))
         os.chown(archives[-1], USER_ID, USER_ID)
         command = binary, "receive", "--no-owner", target, *archives
-        result = cluster.run_command(
-            *command, user=USER_ID, group=USER_ID, extra_groups=[]
-        )
+        result = cluster.run_command(*command, user=USER_ID, group=USER_ID, extra_groups=[])
         error = result.stderr if result.returncode != 0 else ""
-        expect_equal(
-            (result.returncode, error), (0, ""), f"the result of receiving {name}"
-        )
+        expect_equal((result.returncode, error), (0, ""), f"the result of receiving {name}")

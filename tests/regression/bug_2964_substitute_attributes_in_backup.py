@@ -13,9 +13,7 @@ from snapshot_commands import run_diskbound
 OWNER_ID = 1000
 
 
-@register_case(
-    wrong_result=r"the received directory's owner and mode: \(0, '0o40700'\), expected"
-)
+@register_case(wrong_result=r"the received directory's owner and mode: \(0, '0o40700'\), expected")
 def check_backup_has_the_attributes(cluster):
     lun = LunFile(cluster, size="256M")
     root = cluster.mount_node("node")
@@ -37,9 +35,7 @@ def check_backup_has_the_attributes(cluster):
     arguments = "send", f"{project}@first", "--output", f"{cluster.directory}/full"
     if "tiles" in cluster.run_command(cluster.binary, *arguments).stderr:
         return
-    run_diskbound(
-        cluster, "receive", f"{root}/copy", *glob.glob(f"{cluster.directory}/*.tar")
-    )
+    run_diskbound(cluster, "receive", f"{root}/copy", *glob.glob(f"{cluster.directory}/*.tar"))
     status = os.stat(f"{root}/copy/tiles")
     expect_equal(
         (status.st_uid, oct(status.st_mode)),

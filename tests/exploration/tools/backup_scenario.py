@@ -37,9 +37,7 @@ class BackupScenario(ToolCalls):
                 cluster.binary = new_binary
                 cluster.mount_node("node")
                 cluster.mount_node("peer")
-            tree.apply_changes(
-                project, self.random.choice([3, 10, 40]) if index else 60
-            )
+            tree.apply_changes(project, self.random.choice([3, 10, 40]) if index else 60)
             name = f"s{index:02}"
             self.run_tool("snapshot", "create", f"{project}@{name}")
             archives += self.send_snapshot(project, name, base)

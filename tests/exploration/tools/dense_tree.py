@@ -11,44 +11,12 @@ from random_tree import hash_contents, list_paths, write_ranges
 
 PLAIN_NAMES = ["a", "b", "c", "a.tmp", "a b", "a-"]
 UNUSUAL_NAMES = [
-    *[
-        "\udcff" * 120,
-        "._a",
-        "e\u0301",
-        "\\",
-        "a\n",
-        "%41",
-        "x=y",
-        "\udce9.\udc80",
-        "\U0001f600",
-    ],
-    *[
-        "y" * 255,
-        "\u00e9" * 60,
-        ".diskbound-restore-0123456789abcdef",
-        "GNUSparseFile.0",
-        " ",
-    ],
+    *["\udcff" * 120, "._a", "e\u0301", "\\", "a\n", "%41", "x=y", "\udce9.\udc80", "\U0001f600"],
+    *["y" * 255, "\u00e9" * 60, ".diskbound-restore-0123456789abcdef", "GNUSparseFile.0", " "],
 ]
-ATTRIBUTE_NAMES = [
-    "user.a",
-    "user.x=y",
-    "user.%41 \n",
-    "user.\udcff",
-    "trusted.b",
-    "security.c",
-]
+ATTRIBUTE_NAMES = ["user.a", "user.x=y", "user.%41 \n", "user.\udcff", "trusted.b", "security.c"]
 IDS = [0, 1, 1000, 2097151, 2097152, 2**31 - 1, 2**31, 2**32 - 2]
-TIMES = [
-    0,
-    1,
-    -1,
-    -1_500_000_000,
-    10**18,
-    2**63 - 10**10,
-    -(2**63) + 10**10,
-    2**33 * 10**9,
-]
+TIMES = [0, 1, -1, -1_500_000_000, 10**18, 2**63 - 10**10, -(2**63) + 10**10, 2**33 * 10**9]
 RENAME_EXCHANGE = 2
 AT_FDCWD = -100
 
@@ -61,9 +29,7 @@ def describe_entry(path):
         "owner": (status.st_uid, status.st_gid),
         "device": status.st_rdev,
         "time": status.st_mtime_ns,
-        "attributes": {
-            name: os.getxattr(path, name, follow_symlinks=False) for name in names
-        },
+        "attributes": {name: os.getxattr(path, name, follow_symlinks=False) for name in names},
     }
     if stat.S_ISREG(status.st_mode):
         fields["contents"] = hash_contents(path)
@@ -103,9 +69,7 @@ class DenseTree:
     def __init__(self, random, has_unusual_values):
         self.random = random
         self.has_unusual_values = has_unusual_values
-        self.names = PLAIN_NAMES + (
-            random.sample(UNUSUAL_NAMES, 3) if has_unusual_values else []
-        )
+        self.names = PLAIN_NAMES + (random.sample(UNUSUAL_NAMES, 3) if has_unusual_values else [])
         self.link_weight = random.choice([0, 0, 2, 8])
         self.has_sockets = has_unusual_values and random.random() < 0.5
 
@@ -117,24 +81,13 @@ class DenseTree:
         return self.random.randbytes(size).hex().encode()[:size]
 
     def generate_value(self, size):
-        return (
-            self.random.randbytes if self.has_unusual_values else self.generate_text
-        )(size)
+        return (self.random.randbytes if self.has_unusual_values else self.generate_text)(size)
 
     def generate_acl(self):
-        entries = [
-            (1, -1),
-            *[(2, self.choose_id())] * self.random.randrange(2),
-            (4, -1),
-        ]
-        entries += [
-            *[(8, self.choose_id())] * self.random.randrange(2),
-            (0x10, -1),
-            (0x20, -1),
-        ]
+        entries = [(1, -1), *[(2, self.choose_id())] * self.random.randrange(2), (4, -1)]
+        entries += [*[(8, self.choose_id())] * self.random.randrange(2), (0x10, -1), (0x20, -1)]
         return struct.pack("<I", 2) + b"".join(
-            struct.pack("<HHI", tag, self.random.randrange(8), id_ % 2**32)
-            for tag, id_ in entries
+            struct.pack("<HHI", tag, self.random.randrange(8), id_ % 2**32) for tag, id_ in entries
         )
 
     def write_contents(self, path):
@@ -146,36 +99,23 @@ class DenseTree:
         write_ranges(path, ranges)
 
     def create_entry(self, path):
-        kind = self.random.choice(
-            ["file"] * 5 + ["directory"] * 4 + ["link", "node", "batch"]
-        )
+        kind = self.random.choice(["file"] * 5 + ["directory"] * 4 + ["link", "node", "batch"])
         if kind == "file":
             self.write_contents(path)
         elif kind == "link":
-            os.symlink(
-                self.random.choice(self.names) + self.random.choice(["", "/", "//."]),
-                path,
-            )
+            os.symlink(self.random.choice(self.names) + self.random.choice(["", "/", "//."]), path)
         elif kind == "node":
-            types = [stat.S_IFIFO, stat.S_IFCHR] + [
-                stat.S_IFSOCK
-            ] * 3 * self.has_sockets
+            types = [stat.S_IFIFO, stat.S_IFCHR] + [stat.S_IFSOCK] * 3 * self.has_sockets
             device = self.random.choice([0, os.makedev(4095, 2**20 - 1)])
             os.mknod(path, self.random.choice(types) | 0o644, device)
         else:
             os.mkdir(path)
-            for index in range(
-                0 if kind == "directory" or self.has_unusual_values else 14
-            ):
-                write_ranges(
-                    f"{path}/file-{index}-{'n' * 40}", [(0, self.generate_text(9))]
-                )
+            for index in range(0 if kind == "directory" or self.has_unusual_values else 14):
+                write_ranges(f"{path}/file-{index}-{'n' * 40}", [(0, self.generate_text(9))])
 
     def modify_entry(self, path):
         mode, choose = os.lstat(path).st_mode, self.random.choice
-        kind = choose(
-            ["owner", "time", "attribute", "acl", "mode", "size"] + ["write"] * 4
-        )
+        kind = choose(["owner", "time", "attribute", "acl", "mode", "size"] + ["write"] * 4)
         if kind == "owner":
             os.lchown(path, self.choose_id(), self.choose_id())
         elif kind == "time":
@@ -195,20 +135,11 @@ class DenseTree:
 
     def apply_change(self, root):
         choose = self.random.choice
-        entries = [
-            entry for entry in list_paths(root) if len(os.fsencode(entry[0])) < 2500
-        ]
-        directory = choose(
-            ["."] + [path for path, is_directory in entries if is_directory]
-        )
+        entries = [entry for entry in list_paths(root) if len(os.fsencode(entry[0])) < 2500]
+        directory = choose(["."] + [path for path, is_directory in entries if is_directory])
         new_path = f"{root}/{directory}/{choose(self.names)}"
         path, other = (f"{root}/{choose(entries or [('a',)])[0]}" for _ in range(2))
-        kinds = (
-            ["create"] * 6
-            + ["rename"] * 4
-            + ["modify"] * 7
-            + ["exchange", "remove", "root"]
-        )
+        kinds = ["create"] * 6 + ["rename"] * 4 + ["modify"] * 7 + ["exchange", "remove", "root"]
         kind = choose(kinds + ["link"] * self.link_weight)
         with contextlib.suppress(OSError):
             if kind == "create" and not os.path.lexists(new_path):
@@ -222,9 +153,7 @@ class DenseTree:
             elif kind == "link":
                 os.link(path, new_path, follow_symlinks=False)
             elif kind == "remove":
-                (shutil.rmtree if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink)(
-                    path
-                )
+                (shutil.rmtree if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink)(path)
 
     def apply_changes(self, root, count):
         for _ in range(count):

@@ -32,12 +32,7 @@ class LoadScenario(ToolCalls):
     def start_writer(self, name):
         self.counts["writers"] += 1
         self.writer_ids[name] = self.cluster.start_process(
-            *[
-                sys.executable,
-                "-B",
-                WRITER_PATH,
-                f"{self.cluster.get_mount_point(name)}/project",
-            ],
+            *[sys.executable, "-B", WRITER_PATH, f"{self.cluster.get_mount_point(name)}/project"],
             *[f"w{self.counts['writers']}", f"{self.cluster.directory}/history"],
         )
 
@@ -53,9 +48,7 @@ class LoadScenario(ToolCalls):
         """Returns the names of each event: published, removing and removed."""
         history = {"published": set(), "removing": set(), "removed": set()}
         with contextlib.suppress(FileNotFoundError):
-            for line in (
-                read_file(f"{self.cluster.directory}/history").decode().split("\n")[:-1]
-            ):
+            for line in read_file(f"{self.cluster.directory}/history").decode().split("\n")[:-1]:
                 event, name = line.split()
                 history[event].add(name)
         return history
@@ -65,9 +58,7 @@ class LoadScenario(ToolCalls):
         paths = glob.glob("*/*.tile", root_dir=root)
         missing = before["published"] - after["removing"] - set(paths)
         expect_equal(sorted(missing), [], f"missing files in {root}")
-        expect_equal(
-            sorted(before["removed"] & set(paths)), [], f"removed files in {root}"
-        )
+        expect_equal(sorted(before["removed"] & set(paths)), [], f"removed files in {root}")
         for path in paths:
             data = get_outcome(read_file, f"{root}/{path}")
             expect_equal(
@@ -100,12 +91,7 @@ class LoadScenario(ToolCalls):
     def restart_node(self, name):
         if self.random.random() < 0.5:
             self.cluster.wait_for_takeover(name)
-            arguments = [
-                "release-quarantine",
-                self.cluster.device,
-                name,
-                "--host-was-reset",
-            ]
+            arguments = ["release-quarantine", self.cluster.device, name, "--host-was-reset"]
             self.interrupt_tool(*arguments, max_seconds=0.05)
             self.run_tool(*arguments, exit_codes=(0, 1))
         self.cluster.mount_node(name)
@@ -122,41 +108,27 @@ class LoadScenario(ToolCalls):
         self.repeat_tool("send", *base, snapshot, "--output", prefix)
         copy = f"{self.project}-copy"
         self.repeat_tool("receive", copy, f"{prefix}.000001.tar")
-        expect_equal_trees(
-            describe_tree(copy), self.snapshots[name], f"the copy {name}"
-        )
+        expect_equal_trees(describe_tree(copy), self.snapshots[name], f"the copy {name}")
         self.base = name
         if len(self.snapshots) > 2:
             old_name = self.random.choice(list(self.snapshots)[:-1])
             actual = describe_tree(f"{self.project}/.snapshots/{old_name}")
-            expect_equal_trees(
-                actual, self.snapshots.pop(old_name), f"the snapshot {old_name}"
-            )
+            expect_equal_trees(actual, self.snapshots.pop(old_name), f"the snapshot {old_name}")
             for directory in (self.project, copy):
                 self.run_tool("snapshot", "delete", f"{directory}@{old_name}")
 
     def start_scrub(self):
-        path = (
-            "/project/.snapshots"
-            if self.snapshots and self.random.random() < 0.5
-            else "/"
-        )
+        path = "/project/.snapshots" if self.snapshots and self.random.random() < 0.5 else "/"
         arguments = ["scrub", self.cluster.device, path, "--bandwidth", "20M"]
         self.counts["slow scrubs"] += 1
-        return self.cluster.start_process(
-            self.cluster.binary, *arguments, log_name="scrub"
-        )
+        return self.cluster.start_process(self.cluster.binary, *arguments, log_name="scrub")
 
     def run_random_tool(self, name):
-        kind = self.random.choice(
-            ["grow", "trim", "scrub", "backup", "backup", "recount"]
-        )
+        kind = self.random.choice(["grow", "trim", "scrub", "backup", "backup", "recount"])
         if kind == "grow":
             self.size_megabytes += self.random.randrange(200)
             size = f"{self.size_megabytes}M"
-            self.repeat_tool(
-                "grow", self.cluster.device, "--size", size, max_seconds=0.05
-            )
+            self.repeat_tool("grow", self.cluster.device, "--size", size, max_seconds=0.05)
         elif kind == "trim":
             self.repeat_tool("trim", self.cluster.get_mount_point("operator"))
         elif kind == "scrub":
@@ -185,26 +157,17 @@ class LoadScenario(ToolCalls):
             self.run_random_tool(f"s{index}-during")
             end_fault()
             self.run_random_tool(f"s{index}-after")
-            expect_equal(
-                cluster.wait_for_exit(scrub_id), 0, "the exit code of the slow scrub"
-            )
+            expect_equal(cluster.wait_for_exit(scrub_id), 0, "the exit code of the slow scrub")
         for name in FAILING_NODES:
             self.kill_node(name)
         history = self.read_history()
         self.counts["published files"] = len(history["published"])
         self.check_files(self.project, history, history)
-        expect_equal(
-            cluster.stop_node("operator"), 0, "the exit code of the operator's node"
-        )
+        expect_equal(cluster.stop_node("operator"), 0, "the exit code of the operator's node")
         report = self.check_volume()
-        expect_equal(
-            [line for line in report.splitlines() if "usage" in line], [], "warnings"
-        )
+        expect_equal([line for line in report.splitlines() if "usage" in line], [], "warnings")
         output = f"{cluster.directory}/output"
-        paths = [
-            "/project",
-            *(f"/project/.snapshots/{name}" for name in self.snapshots),
-        ]
+        paths = ["/project", *(f"/project/.snapshots/{name}" for name in self.snapshots)]
         self.run_tool("extract", cluster.device, output, *paths, exit_codes=(0, 4))
         for name, expected in self.snapshots.items():
             actual = describe_tree(f"{output}/files/project/.snapshots/{name}")

@@ -18,9 +18,7 @@ def hash_contents(path):
     digest = hashlib.sha256()
     with open(path, "rb", buffering=0) as file:
         offset = 0
-        while (
-            offset := get_outcome(os.lseek, file.fileno(), offset, os.SEEK_DATA)
-        ) != "ENXIO":
+        while (offset := get_outcome(os.lseek, file.fileno(), offset, os.SEEK_DATA)) != "ENXIO":
             if isinstance(offset, str):
                 raise OSError(getattr(errno, offset), f"cannot seek in {path}")
             end = os.lseek(file.fileno(), offset, os.SEEK_HOLE)
@@ -67,17 +65,11 @@ def describe_tree(root, includes_times=True):
 
 
 def expect_equal_trees(actual, expected, description):
-    expect_equal(
-        sorted(actual.keys() - expected.keys()), [], f"extra paths in {description}"
-    )
-    expect_equal(
-        sorted(expected.keys() - actual.keys()), [], f"missing paths in {description}"
-    )
+    expect_equal(sorted(actual.keys() - expected.keys()), [], f"extra paths in {description}")
+    expect_equal(sorted(expected.keys() - actual.keys()), [], f"missing paths in {description}")
     for path, fields in expected.items():
         for name, value in fields.items():
-            expect_equal(
-                actual[path].get(name), value, f"{name} of {path!r} in {description}"
-            )
+            expect_equal(actual[path].get(name), value, f"{name} of {path!r} in {description}")
 
 
 def write_ranges(path, ranges):
@@ -91,9 +83,7 @@ def write_ranges(path, ranges):
 
 def encode_acl(user_id):
     entries = [(1, 7, -1), (2, 5, user_id), (4, 5, -1), (0x10, 5, -1), (0x20, 4, -1)]
-    return struct.pack("<I", 2) + b"".join(
-        struct.pack("<HHi", *entry) for entry in entries
-    )
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
 
 
 class RandomTree:
@@ -135,19 +125,11 @@ class RandomTree:
 
     def apply_change(self):
         choose = self.random.choice
-        paths = [
-            entry
-            for entry in list_paths(self.reference)
-            if len(entry[0]) < MAX_PATH_SIZE
-        ]
+        paths = [entry for entry in list_paths(self.reference) if len(entry[0]) < MAX_PATH_SIZE]
         directories = [path for path, is_directory in paths if is_directory]
         new_path = f"{choose(directories)}/{self.generate_name()}"
-        path, is_directory = choose(
-            [entry for entry in paths if "/" in entry[0]] or [("", True)]
-        )
-        kind = choose(
-            ["create"] * 4 + ["rename"] * 3 + ["modify"] * 5 + ["link", "remove"] * 2
-        )
+        path, is_directory = choose([entry for entry in paths if "/" in entry[0]] or [("", True)])
+        kind = choose(["create"] * 4 + ["rename"] * 3 + ["modify"] * 5 + ["link", "remove"] * 2)
         if kind == "create" or not path:
             self.create_entry(new_path)
         elif kind == "modify":
@@ -169,18 +151,14 @@ class RandomTree:
         source = f"{self.reference}/{path}"
         is_directory = stat.S_ISDIR(os.lstat(source).st_mode)
         below = list_paths(source) if is_directory else []
-        files = [
-            f"{source}/{name}" for name, is_subdirectory in below if not is_subdirectory
-        ]
+        files = [f"{source}/{name}" for name, is_subdirectory in below if not is_subdirectory]
         files += [] if is_directory else [source]
         return kind == "rename" and all(os.lstat(file).st_nlink == 1 for file in files)
 
     def create_entry(self, path):
         if os.path.lexists(f"{self.reference}/{path}"):
             return
-        kind = self.random.choice(
-            ["file"] * 8 + ["directory"] * 3 + ["link", "fifo", "batch"]
-        )
+        kind = self.random.choice(["file"] * 8 + ["directory"] * 3 + ["link", "fifo", "batch"])
         if kind == "file":
             self.apply_call(write_ranges, path, arguments=[self.generate_ranges()])
         elif kind == "link":
@@ -192,9 +170,7 @@ class RandomTree:
             self.apply_call(os.mkdir, path)
             for _ in range(self.random.randrange(25) if kind == "batch" else 0):
                 name = f"{path}/{self.generate_name()}"
-                self.apply_call(
-                    write_ranges, name, arguments=[[(0, self.random.randbytes(9))]]
-                )
+                self.apply_call(write_ranges, name, arguments=[[(0, self.random.randbytes(9))]])
 
     def modify_entry(self, path):
         mode = os.lstat(f"{self.reference}/{path}").st_mode
@@ -204,20 +180,12 @@ class RandomTree:
             calls += [
                 (os.chmod, number & 0o1777),
                 (os.utime, (number, number)),
-                (
-                    os.setxattr,
-                    f"user.a{number % 3}",
-                    self.random.randbytes(number % 300),
-                ),
+                (os.setxattr, f"user.a{number % 3}", self.random.randbytes(number % 300)),
             ]
             if self.remove_tree:
-                calls.append(
-                    (os.setxattr, "system.posix_acl_access", encode_acl(number))
-                )
+                calls.append((os.setxattr, "system.posix_acl_access", encode_acl(number)))
         if stat.S_ISREG(mode):
-            calls += [(write_ranges, self.generate_ranges())] * 4 + [
-                (os.truncate, number)
-            ]
+            calls += [(write_ranges, self.generate_ranges())] * 4 + [(os.truncate, number)]
         function, *arguments = self.random.choice(calls)
         self.apply_call(function, path, arguments=arguments)
 

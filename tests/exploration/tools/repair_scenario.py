@@ -26,8 +26,7 @@ def list_record_sectors(descriptor, first_sector, excluded_block):
     return [
         sector
         for sector in range(first_sector, len(types))
-        if types[sector] in TREE_RECORD_TYPES
-        and sector // SECTORS_PER_BLOCK != excluded_block
+        if types[sector] in TREE_RECORD_TYPES and sector // SECTORS_PER_BLOCK != excluded_block
     ]
 
 
@@ -46,11 +45,7 @@ def list_other_sectors(descriptor, first_sector):
 def start_second_volume(cluster):
     """Returns the mount point of a volume that the damage does not reach."""
     second = copy_module.copy(cluster)
-    second.directory, second.device, second.node_process_ids = (
-        f"{cluster.directory}/2",
-        None,
-        {},
-    )
+    second.directory, second.device, second.node_process_ids = (f"{cluster.directory}/2", None, {})
     os.mkdir(second.directory)
     return second.start_nodes("target", lease_seconds=20)[0]
 
@@ -62,26 +57,16 @@ class RepairScenario(BackupScenario):
             actual, errors = describe_readable_tree(f"{project}/.snapshots/{name}")
             context = f"{name} after {self.history}"
             self.counts["unreadable paths"] += len(errors)
-            expect_true(
-                set(errors.values()) <= {errno.EIO}, f"the errors {errors} in {context}"
-            )
-            expect_equal(
-                actual.keys() - expected.keys(), set(), f"extra paths in {context}"
-            )
+            expect_true(set(errors.values()) <= {errno.EIO}, f"the errors {errors} in {context}")
+            expect_equal(actual.keys() - expected.keys(), set(), f"extra paths in {context}")
             for path, fields in expected.items():
-                if any(
-                    path == other or path.startswith(other + "/") for other in errors
-                ):
+                if any(path == other or path.startswith(other + "/") for other in errors):
                     continue
                 expect_true(path in actual, f"{path!r} is missing in {context}")
                 # A repair replaces the lost attributes of a directory.
                 if "contents" in fields or not self.has_damaged_directory:
                     ignored = {"first_link": None} if errors else {}
-                    expect_equal(
-                        actual[path] | ignored,
-                        fields | ignored,
-                        f"{path!r} in {context}",
-                    )
+                    expect_equal(actual[path] | ignored, fields | ignored, f"{path!r} in {context}")
 
     def damage_and_repair(self, lun, root, project):
         cluster = self.cluster
@@ -124,9 +109,7 @@ class RepairScenario(BackupScenario):
         cluster = self.cluster
         cluster.stop_nodes()
         lun.restart_server(cluster)
-        sectors = list_record_sectors(
-            lun.descriptor, self.first_sector, self.excluded_block
-        )
+        sectors = list_record_sectors(lun.descriptor, self.first_sector, self.excluded_block)
         if cluster.options.damage_other_blocks:
             sectors = list_other_sectors(lun.descriptor, self.first_sector)
         for sector in self.random.choices(sectors, k=self.random.choice([1, 3, 10])):
@@ -149,9 +132,7 @@ class RepairScenario(BackupScenario):
     def check_volume(self):
         """An earlier release can leave problems, which the newer fsck must correct."""
         return (
-            ""
-            if self.cluster.binary == self.cluster.options.old_binary
-            else super().check_volume()
+            "" if self.cluster.binary == self.cluster.options.old_binary else super().check_volume()
         )
 
     def run_old_rounds(self, lun, root, tree, new_binary):
@@ -189,9 +170,7 @@ class RepairScenario(BackupScenario):
         if cluster.options.old_binary:
             self.run_old_rounds(lun, root, tree, new_binary)
         for index in range(cluster.options.round_count):
-            tree.apply_changes(
-                project, self.random.choice([3, 10, 30]) if index else 70
-            )
+            tree.apply_changes(project, self.random.choice([3, 10, 30]) if index else 70)
             if index and self.random.random() < 0.6:
                 if damages_any_record:
                     self.damage_any_records(lun)
@@ -202,16 +181,12 @@ class RepairScenario(BackupScenario):
             name = f"s{index:02}"
             self.run_tool("snapshot", "create", f"{project}@{name}")
             expected, errors = describe_readable_tree(project)
-            expect_equal(
-                errors, {}, f"the errors in the live tree after {self.history}"
-            )
+            expect_equal(errors, {}, f"the errors in the live tree after {self.history}")
             self.snapshots[name] = expected
             try:
                 archives = self.send_snapshot(project, name, base)
             except PromiseViolation as error:
-                if "full backup" not in str(
-                    error
-                ) and f'/{base}": cannot open' not in str(error):
+                if "full backup" not in str(error) and f'/{base}": cannot open' not in str(error):
                     raise
                 self.counts["new series"] += 1
                 for leftover in os.scandir(cluster.directory):
@@ -223,9 +198,7 @@ class RepairScenario(BackupScenario):
             self.run_tool("receive", copy, *archives)
             self.expect_equal_copy(copy, f"{project}/.snapshots/{name}")
             if len(self.snapshots) > 2 and self.random.random() < 0.4:
-                self.delete_snapshot(
-                    project, self.random.choice(list(self.snapshots)[:-1])
-                )
+                self.delete_snapshot(project, self.random.choice(list(self.snapshots)[:-1]))
             base = name
         time.sleep(1)
         cluster.stop_nodes()

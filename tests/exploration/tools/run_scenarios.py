@@ -43,15 +43,11 @@ def main():
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=10)
     parser.add_argument("--image", help="for series: upgrade tests/format/IMAGE.img.gz")
-    parser.add_argument(
-        "--old-binary", help="for backup and repair: runs the first rounds"
-    )
+    parser.add_argument("--old-binary", help="for backup and repair: runs the first rounds")
     parser.add_argument("--damage-other-blocks", action="store_true", help="for repair")
     settings, other_arguments = parser.parse_known_args()
     for seed in range(settings.first_seed, settings.first_seed + settings.seed_count):
-        function = functools.partial(
-            run_seed, SCENARIOS[settings.scenario], seed, settings
-        )
+        function = functools.partial(run_seed, SCENARIOS[settings.scenario], seed, settings)
         CASES[f"exploration.{settings.scenario}.{seed}"] = Case(function, None)
     sys.argv[1:] = ["exploration.", *other_arguments]
     return run_regressions.main()

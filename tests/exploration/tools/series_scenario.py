@@ -36,16 +36,12 @@ class SeriesScenario(ToolCalls):
 
     def stop_nodes(self):
         for name in NODE_NAMES:
-            self.cluster.stop_node(
-                name, self.random.choice([signal.SIGTERM, signal.SIGKILL])
-            )
+            self.cluster.stop_node(name, self.random.choice([signal.SIGTERM, signal.SIGKILL]))
 
     def format_volume(self):
         cluster = self.cluster
         cluster.start_server(*["--reservations"] * self.random.randrange(2), size="8G")
-        cluster.run_tool(
-            "mkfs", "--lease-period", "4s", "--size", f"{self.size_megabytes}M"
-        )
+        cluster.run_tool("mkfs", "--lease-period", "4s", "--size", f"{self.size_megabytes}M")
         self.mount_nodes()
         os.mkdir(self.reference)
         for name in TOP_DIRECTORIES:
@@ -56,9 +52,7 @@ class SeriesScenario(ToolCalls):
         """Moves the directories of the image, whose files keep the records of their format."""
         cluster = self.cluster
         serve_frozen_volume(cluster, image_name)
-        self.repeat_tool(
-            "upgrade", cluster.device, "--hosts-were-reset", max_seconds=22
-        )
+        self.repeat_tool("upgrade", cluster.device, "--hosts-were-reset", max_seconds=22)
         self.run_tool("grow", cluster.device)
         self.size_megabytes = None
         self.run_tool("release-quarantine", cluster.device, "--all", "--host-was-reset")
@@ -71,11 +65,7 @@ class SeriesScenario(ToolCalls):
         for name in TOP_DIRECTORIES:
             os.mkdir(f"{mount}/{name}")
         for name in names:
-            top = (
-                "first"
-                if name in ("types", "hard-link")
-                else self.random.choice(PROJECTS)
-            )
+            top = "first" if name in ("types", "hard-link") else self.random.choice(PROJECTS)
             os.rename(f"{mount}/{name}", f"{mount}/{top}/{name}")
         os.mkdir(self.reference)
         tops = [f"{mount}/{name}" for name in TOP_DIRECTORIES]
@@ -102,9 +92,7 @@ class SeriesScenario(ToolCalls):
         if kind == "interrupt" or cluster.options.image:
             self.repeat_tool(*arguments)
             return
-        mount = next(
-            mount for mount in self.tree.mounts if f"{mount}/" in " ".join(arguments)
-        )
+        mount = next(mount for mount in self.tree.mounts if f"{mount}/" in " ".join(arguments))
         name = os.path.basename(mount)
         cluster.inject_fault("--latency", "1ms")
         process_id = cluster.start_process(cluster.binary, *arguments)
@@ -125,21 +113,15 @@ class SeriesScenario(ToolCalls):
         prefix = f"{self.cluster.directory}/backup-{name}"
         base = ["-i", f"@{self.base}"] if self.base else []
         snapshot = f"{self.choose_mount()}/first@{name}"
-        self.run_with_failure(
-            "send", *base, snapshot, "--split-size", "2M", "--output", prefix
-        )
+        self.run_with_failure("send", *base, snapshot, "--split-size", "2M", "--output", prefix)
         copy = f"{self.choose_mount()}/copy"
         self.run_with_failure("receive", copy, *sorted(glob.glob(f"{prefix}.*.tar")))
-        expect_equal_trees(
-            describe_tree(copy), self.snapshots["first", name], f"the copy {name}"
-        )
+        expect_equal_trees(describe_tree(copy), self.snapshots["first", name], f"the copy {name}")
         self.base = name
 
     def run_random_tool(self):
         cluster = self.cluster
-        kind = self.random.choice(
-            ["grow", "trim", "scrub", "crash", "delete", "delete", "fsck"]
-        )
+        kind = self.random.choice(["grow", "trim", "scrub", "crash", "delete", "delete", "fsck"])
         node_name = self.random.choice(NODE_NAMES)
         deletable = [key for key in self.snapshots if key != ("first", self.base)]
         if kind == "grow" and self.size_megabytes:
@@ -161,9 +143,7 @@ class SeriesScenario(ToolCalls):
             self.mount_nodes()
         elif deletable:
             project, name = self.random.choice(deletable)
-            self.run_tool(
-                "snapshot", "delete", f"{self.choose_mount()}/{project}@{name}"
-            )
+            self.run_tool("snapshot", "delete", f"{self.choose_mount()}/{project}@{name}")
             del self.snapshots[project, name]
 
     def check_trees(self, root):
@@ -182,13 +162,8 @@ class SeriesScenario(ToolCalls):
 
     def read_usage(self, directory):
         def read_report():
-            report = json.loads(
-                self.run_tool("quota", "report", directory, "--json").stdout
-            )[0]
-            return not report["is_counting"] and (
-                report["used_bytes"],
-                report["used_files"],
-            )
+            report = json.loads(self.run_tool("quota", "report", directory, "--json").stdout)[0]
+            return not report["is_counting"] and (report["used_bytes"], report["used_files"])
 
         return wait_until(read_report, f"{directory} is counted")
 
@@ -220,20 +195,14 @@ class SeriesScenario(ToolCalls):
             self.run_with_failure(
                 "restore", f"{mount}/{project}/.snapshots/{name}", f"{mount}/restored"
             )
-            expect_equal_trees(
-                describe_tree(f"{mount}/restored"), expected, "the restored tree"
-            )
+            expect_equal_trees(describe_tree(f"{mount}/restored"), expected, "the restored tree")
         self.stop_nodes()
         self.check_volume()
         output = f"{self.cluster.directory}/output"
         snapshot_paths = {key: "/.snapshots/".join(key) for key in self.snapshots}
-        self.run_tool(
-            "extract", self.cluster.device, output, "/", *snapshot_paths.values()
-        )
+        self.run_tool("extract", self.cluster.device, output, "/", *snapshot_paths.values())
         for key, path in snapshot_paths.items():
-            expect_equal_trees(
-                describe_tree(f"{output}/files/{path}"), self.snapshots[key], path
-            )
+            expect_equal_trees(describe_tree(f"{output}/files/{path}"), self.snapshots[key], path)
         for project in PROJECTS:
             shutil.rmtree(f"{output}/files/{project}/.snapshots", ignore_errors=True)
         self.check_trees(f"{output}/files")

@@ -15,13 +15,25 @@ MIB = 1 << 20
 # As in /proc/PID/syscall: kCommitCommand, and pwritev on x86-64 and on AArch64.
 COMMIT_COMMAND = b" 0x8800db71 "
 PWRITEV_NUMBERS = (b"296 ", b"70 ")
+# Of a client's process.
+publishers = []
 
 
-def publish_file(binary, directory, size, user_id=0):
+def open_publisher(binary, directory, user_id):
     load_library(binary)
     set_user(user_id)
-    with diskbound.Publisher(directory) as publisher:
-        publisher.publish_file(str(os.getpid()), bytes(size))
+    publishers.append(diskbound.Publisher(directory))
+
+
+def publish_file(size):
+    publishers[0].publish_file(str(os.getpid()), bytes(size))
+
+
+def start_publisher(cluster, mount, user_id=0):
+    """Precedes the stall, since opening a file writes its key."""
+    client = cluster.start_client()
+    client.run_call(open_publisher, cluster.binary, mount, user_id)
+    return client
 
 
 def read_call(client):
@@ -42,17 +54,15 @@ def is_waiting(client):
 
 
 def start_batches(cluster, mount):
-    """Takes 200 of root's 256 MiB, in batches whose writes stall."""
+    """Takes 200 of root's 256 MiB, in batches whose writes stall. Returns a further batch's client."""
+    large_client = start_publisher(cluster, mount, int(cluster.is_control))
+    clients = [start_publisher(cluster, mount) for _ in range(4)]
     cluster.inject_fault("--kind", "write", "--stall")
-    for client in [cluster.start_client() for _ in range(4)]:
-        client.start_call(publish_file, cluster.binary, mount, 50 * MIB)
+    for client in clients:
+        client.start_call(publish_file, 50 * MIB)
         wait_until(lambda client=client: is_committing(client), "the batch has its memory")
-
-
-def start_large_batch(cluster, mount):
-    client = cluster.start_client()
-    client.start_call(publish_file, cluster.binary, mount, 64 * MIB, int(cluster.is_control))
-    return client
+    large_client.start_call(publish_file, 64 * MIB)
+    return large_client
 
 
 def start_node(cluster, lease_seconds):
@@ -61,22 +71,35 @@ def start_node(cluster, lease_seconds):
     return mount
 
 
-@register_case(wrong_result=r"the batch after the outage: 'ETIMEDOUT'")
+@register_case()
 def check_batch_waits_for_lun(cluster):
     mount = start_node(cluster, LEASE_SECONDS)
-    start_batches(cluster, mount)
-    client = start_large_batch(cluster, mount)
+    client = start_batches(cluster, mount)
     wait_until(lambda: is_waiting(client) or client.channel.poll(), "the batch waits")
     time.sleep(1.5 * LEASE_SECONDS)
     cluster.clear_faults()
     expect_equal(client.receive_outcome(), "ok", "the batch after the outage")
 
 
-@register_case(wrong_result=r"the killed publisher after 8 s: 'BLOCKED'")
+@register_case()
 def check_fatal_signal_ends_wait(cluster):
     mount = start_node(cluster, 20)
-    start_batches(cluster, mount)
-    client = start_large_batch(cluster, mount)
+    client = start_batches(cluster, mount)
     wait_until(lambda: is_waiting(client), "the batch waits")
     client.send_signal(signal.SIGKILL)
     expect_equal(client.receive_outcome(8), "SIGKILL", "the killed publisher after 8 s")
+
+
+@register_case()
+def check_small_batch_waits_behind_large_one(cluster):
+    """The small batch would fit, and such batches could keep the large one waiting for ever."""
+    mount = start_node(cluster, 20)
+    small_client = start_publisher(cluster, mount)
+    large_client = start_batches(cluster, mount)
+    wait_until(lambda: is_waiting(large_client), "the large batch waits")
+    small_client.start_call(publish_file, 20 * MIB)
+    wait_until(lambda: is_waiting(small_client), "the small batch waits")
+    has_memory = is_committing(small_client)
+    cluster.clear_faults()
+    outcomes = [client.receive_outcome() for client in (large_client, small_client)]
+    expect_equal((has_memory, outcomes), (False, ["ok", "ok"]), "the results")

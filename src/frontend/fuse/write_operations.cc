@@ -99,7 +99,7 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
 Task<Status> WriteToChannel(Request& request, [[maybe_unused]] RequestBufferPool::Buffer storage,
                             std::span<const uint8_t> data, off_t offset, FileHandle handle) {
   CO_RETURN_IF_ERROR(co_await request.GetMount().publish_channels.Write(
-      handle, request.GetCaller().uid, offset, data));
+      handle, request.GetCaller().uid, offset, data, request.GetMount().has_io_timeout));
   request.Reply(fuse_reply_write, data.size());
   co_return Status();
 }

@@ -1,9 +1,11 @@
 #include "frontend/publish/publish_channels.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 
 #include <sstream>
 
+#include "base/peer_wait.h"
 #include "base/publish_protocol.h"
 #include "base/text_file.h"
 #include "frontend/publish/publish_batch.h"
@@ -38,12 +40,12 @@ bool MapOwnerToHost(const Authority& authority, NewFile& file) {
 
 PublishChannels::Batch::Batch(PublishChannels& channels, uint32_t uid, size_t size)
     : owner(channels), writer_uid(uid), expected_size(size) {
-  owner.used_bytes_[uid] += size;
+  owner.users_[uid].used_bytes += size;
   bytes->reserve(size);
 }
 
 PublishChannels::Batch::~Batch() {
-  owner.used_bytes_[writer_uid] -= expected_size;
+  owner.users_[writer_uid].used_bytes -= expected_size;
   owner.memory_freed_.NotifyAll();
 }
 
@@ -52,31 +54,47 @@ void PublishChannels::OpenChannel(FileHandle handle, InodeId directory, uint32_t
   channels_[handle] = std::make_shared<Channel>(Channel{directory, umask, std::move(mount_names)});
 }
 
-Task<Result<std::unique_ptr<PublishChannels::Batch>>> PublishChannels::StartBatch(
-    uint32_t uid, std::span<const uint8_t> prefix) {
-  CO_ASSIGN_OR_RETURN(const size_t size, ParseBatchSize(prefix));
-  // A batch gets all of its memory at once, so that incomplete batches never wait for each other.
-  const Instant deadline = runtime_.Now() + filesystem_.GetSuperblock().lease_period;
-  while (used_bytes_[uid] + size > kMaxUserBatchBytes) {
-    if (runtime_.Now() >= deadline || waiter_uids_.size() >= kMaxWaiterCount ||
-        waiter_uids_.count(uid) >= kMaxUserWaiterCount) {
-      co_return MakeError(ErrorKind::kUnavailable, "the batches of user {} occupy {} bytes", uid,
-                          used_bytes_[uid]);
+// A batch gets all of its memory at once, so that incomplete batches never wait for each other.
+Task<Status> PublishChannels::WaitForMemory(uint32_t uid, size_t size, bool has_io_timeout) {
+  constexpr Duration kSignalPollInterval = std::chrono::milliseconds(250);
+  User& user = users_[uid];
+  const bool may_wait =
+      waiter_count_ < kMaxWaiterCount && user.waiting_sizes.size() < kMaxUserWaiterCount;
+  const auto position = user.waiting_sizes.insert(user.waiting_sizes.end(), size);
+  ++waiter_count_;
+  const absl::Cleanup leave_queue = [&] {
+    user.waiting_sizes.erase(position);
+    --waiter_count_;
+    if (may_wait && !user.waiting_sizes.empty()) {
+      memory_freed_.NotifyAll();
     }
-    const auto waiter = waiter_uids_.insert(uid);
-    co_await memory_freed_.WaitFor(deadline - runtime_.Now());
-    waiter_uids_.erase(waiter);
+  };
+  const CallWaiter* const waiter = (co_await GetCallContext()).waiter;
+  const Instant start = runtime_.Now();
+  while (position != user.waiting_sizes.begin() || user.used_bytes + size > kMaxUserBatchBytes) {
+    // A commit has its own timeout, which excludes outages.
+    const bool is_stalled =
+        user.running_commit_count == 0 && runtime_.Now() - std::max(start, user.last_commit_end) >=
+                                              filesystem_.GetSuperblock().lease_period;
+    if (!may_wait || is_stalled || (has_io_timeout && user.last_commit_timeout > start) ||
+        (waiter != nullptr && waiter->is_abandoned())) {
+      co_return MakeError(ErrorKind::kUnavailable, "the batches of user {} occupy {} bytes", uid,
+                          user.used_bytes);
+    }
+    co_await memory_freed_.WaitFor(kSignalPollInterval);
   }
-  co_return std::make_unique<Batch>(*this, uid, size);
+  co_return Status();
 }
 
 Task<Status> PublishChannels::Write(FileHandle handle, uint32_t uid, uint64_t offset,
-                                    std::span<const uint8_t> data) {
+                                    std::span<const uint8_t> data, bool has_io_timeout) {
   const std::shared_ptr<Channel> channel = channels_.at(handle);
   std::unique_ptr<Batch> batch = std::move(channel->batch);
   if (offset == 0) {
     batch.reset();
-    CO_ASSIGN_OR_RETURN(batch, co_await StartBatch(uid, data));
+    CO_ASSIGN_OR_RETURN(const size_t size, ParseBatchSize(data));
+    CO_RETURN_IF_ERROR(co_await WaitForMemory(uid, size, has_io_timeout));
+    batch = std::make_unique<Batch>(*this, uid, size);
   } else if (batch && offset == publish_protocol::kContinuationOffset) {
     batch->offset_base = batch->bytes->size() - offset;
   }
@@ -117,9 +135,16 @@ Task<Result<std::vector<uint16_t>>> PublishChannels::Commit(FileHandle handle, C
     }
   }
   caller.umask = channel->umask;
+  User& user = users_[caller.uid];
+  ++user.running_commit_count;
   const std::vector<Result<Attributes>> outcomes =
       co_await filesystem_.Publish(caller, channel->directory, allowed_files, batch->bytes);
+  --user.running_commit_count;
+  user.last_commit_end = runtime_.Now();
   for (size_t index = 0; index < outcomes.size(); ++index) {
+    if (HasErrorCode(outcomes[index], ETIMEDOUT)) {
+      user.last_commit_timeout = runtime_.Now();
+    }
     codes[indexes[index]] = outcomes[index] ? 0 : outcomes[index].error().code;
   }
   co_return codes;

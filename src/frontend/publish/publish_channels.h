@@ -3,7 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <set>
+#include <list>
+#include <map>
 
 #include "base/synchronization.h"
 #include "frontend/linux/mount_table.h"
@@ -32,17 +33,26 @@ class PublishChannels {
   [[nodiscard]] bool IsChannel(FileHandle handle) const { return channels_.contains(handle); }
 
   // Starts a batch if `offset` is 0, and otherwise continues it. An error discards the batch.
-  // Fails with ETIMEDOUT if the user `uid` has no memory left for a lease period, or at once if
-  // it has none and too many batches wait.
+  // The batches of the user `uid` get their memory in the order of their arrival. Fails with
+  // ETIMEDOUT if batches without a commit keep it for a lease period, or at once if there is none
+  // and too many batches wait. With `has_io_timeout`, it also fails when one of those commits does.
   Task<Status> Write(FileHandle handle, uint32_t uid, uint64_t offset,
-                     std::span<const uint8_t> data);
+                     std::span<const uint8_t> data, bool has_io_timeout);
   // Publishes and ends the batch. Returns an errno value or 0 for each file. After an error no
   // file has been published.
   Task<Result<std::vector<uint16_t>>> Commit(FileHandle handle, Credentials caller,
                                              pid_t thread_id);
 
  private:
-  // Counts its size in `used_bytes_` for as long as it exists.
+  struct User {
+    size_t used_bytes = 0;
+    // The sizes of the waiting batches, oldest first.
+    std::list<size_t> waiting_sizes;
+    size_t running_commit_count = 0;
+    Instant last_commit_end{};
+    Instant last_commit_timeout{};
+  };
+  // Counts its size in User::used_bytes for as long as it exists.
   struct Batch {
     Batch(PublishChannels& channels, uint32_t uid, size_t size);
     Batch(const Batch&) = delete;
@@ -64,12 +74,12 @@ class PublishChannels {
     std::unique_ptr<Batch> batch;
   };
 
-  Task<Result<std::unique_ptr<Batch>>> StartBatch(uint32_t uid, std::span<const uint8_t> prefix);
+  Task<Status> WaitForMemory(uint32_t uid, size_t size, bool has_io_timeout);
 
   Runtime& runtime_;
   Filesystem& filesystem_;
-  absl::flat_hash_map<uint32_t, size_t> used_bytes_;
-  std::multiset<uint32_t> waiter_uids_;
+  std::map<uint32_t, User> users_;
+  size_t waiter_count_ = 0;
   WaitQueue memory_freed_;
   absl::flat_hash_map<FileHandle, std::shared_ptr<Channel>> channels_;
 };

@@ -9,6 +9,7 @@
 namespace diskbound {
 
 CommandOutput RunShellCommand(const std::string& command) {
+  // NOLINTNEXTLINE(bugprone-command-processor): the tests supply the command.
   FILE* const pipe = popen(command.c_str(), "r");
   CHECK(pipe != nullptr);
   CommandOutput output;

@@ -42,8 +42,11 @@ class SingleThreadGuard : public testing::Environment {
   }
 };
 
-const testing::Environment* const kSingleThreadGuard =
-    testing::AddGlobalTestEnvironment(new SingleThreadGuard);
+const testing::Environment* RegisterSingleThreadGuard() noexcept {
+  return testing::AddGlobalTestEnvironment(new (std::nothrow) SingleThreadGuard);
+}
+
+const testing::Environment* const kSingleThreadGuard = RegisterSingleThreadGuard();
 
 }  // namespace
 }  // namespace diskbound

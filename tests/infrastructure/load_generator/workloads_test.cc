@@ -156,7 +156,7 @@ TEST_F(WorkloadsTest, LatencyTimesEveryOperation) {
 TEST_F(WorkloadsTest, RejectsBadArgumentsAndLeavesNothing) {
   const std::vector<std::pair<std::vector<std::string>, std::string>> cases = {
       {{directory_.GetPath()}, "does not show a directory"},
-      {{"/nonexistent"}, "No such file or directory"},
+      {{directory_.GetPath() / "missing"}, "No such file or directory"},
       {{"--size", "0"}, "at least 1 bytes"},
       {{"--fault", "kill-node@1s"}, "requires --cluster"},
       {{"--fault", "explode@1s"}, "invalid fault"}};

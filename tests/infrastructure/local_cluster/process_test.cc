@@ -20,7 +20,8 @@ TEST(ProcessTest, RunCommandReturnsOutputAndExitCode) {
 }
 
 TEST(ProcessTest, RunCommandReportsMissingProgramAndTimeout) {
-  EXPECT_TRUE(HasErrorCode(RunCommand({"/nonexistent/program"}), ENOENT));
+  const TemporaryDirectory directory;
+  EXPECT_TRUE(HasErrorCode(RunCommand({directory.GetPath() / "missing"}), ENOENT));
   EXPECT_TRUE(HasErrorCode(RunCommand({"sleep", "600"}, 10ms), ETIMEDOUT));
 }
 

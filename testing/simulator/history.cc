@@ -161,7 +161,7 @@ bool History::MayHaveDiscardedWrites(const Operation& operation, Instant start, 
     const auto& [refusal, interval] = entry;
     return refusal.process_id == operation.process_id && MayAffect(interval, start, end) &&
            refusal.use != SectorUse::kMembership && refusal.use != SectorUse::kKeys &&
-           refusal.use != SectorUse::kDirectory &&
+           refusal.use != SectorUse::kDirectory && refusal.use != SectorUse::kUsage &&
            (refusal.use != SectorUse::kFileInode || refusal.block == operation.inode.block);
   };
   return HasFaultBetween(start, end) &&

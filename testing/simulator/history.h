@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -186,6 +187,8 @@ enum class SectorUse : uint8_t {
   // The inode, the state record or a bucket of a directory.
   kDirectory,
   kFileInode,
+  // The counters of quotas.
+  kUsage,
   // A group record.
   kBitmap,
   // Regions, pools, orphan queues and new blocks.
@@ -267,6 +270,8 @@ struct History {
   // When each first and last occurred.
   std::map<Refusal, Interval> refusals;
   std::vector<HolderRefusal> holder_refusals;
+  // The directories that a call has tried to make the root of a project.
+  std::set<InodeId> project_roots;
 };
 
 }  // namespace diskbound

@@ -101,8 +101,9 @@ void HistoryRecorder::RecordIntent(const SimulatedProcess& process, const Record
 void HistoryRecorder::RecordRefusal(const LunCommand& command, const CommandPlan& plan) {
   // In the order of SectorUse.
   constexpr std::array kCounterNames = {
-      "refusal.membership", "refusal.keys",   "refusal.journal",    "refusal.directory",
-      "refusal.file_inode", "refusal.bitmap", "refusal.allocation", "refusal.contents"};
+      "refusal.membership", "refusal.keys",       "refusal.journal",
+      "refusal.directory",  "refusal.file_inode", "refusal.usage",
+      "refusal.bitmap",     "refusal.allocation", "refusal.contents"};
   const SectorNumber sector = command.sector + plan.refused_sector_offset;
   const History::Refusal refusal = {
       .process_id = command.process->GetIdentity().process_id,

@@ -21,6 +21,7 @@ class HistoryRecorder {
   Operation& RecordInvocation(const SimulatedProcess& process, Operation request);
   void RecordReturn(const SimulatedProcess& process, Operation& operation, const Status& status);
   void RecordRelease(Operation& opener);
+  void RecordProjectRoot(InodeId root) { history_.project_roots.insert(root); }
 
   // Returns the index of the fault in History::faults.
   size_t RecordFault(Instant end, std::optional<size_t> node_index);

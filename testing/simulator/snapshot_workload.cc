@@ -97,8 +97,10 @@ SnapshotCall ChooseSnapshotCall(SimulatedCluster& cluster, size_t node_index, Ra
                            ? cluster.GetRoot()
                            : random.ChooseElement(catalog.projects).root;
   if (random.GenerateBool(0.15)) {
+    const InodeId directory = ChooseLiveDirectory(cluster, root, random);
+    cluster.RecordProjectRoot(directory);
     return {"create project",
-            Projects(filesystem).CreateProject({}, ChooseLiveDirectory(cluster, root, random)),
+            Projects(filesystem).CreateProject({}, directory),
             {EEXIST, ENOENT, ESTALE},
             /*changes_projects=*/true};
   }

@@ -528,6 +528,18 @@ TEST_F(HistoryCheckerTest, FullThinPoolCanRefuseTheUsageCounterOfAWrite) {
   history.refusals[{.use = SectorUse::kDirectory, .block = kDirectory.block}] = {};
   ExpectCheckResult("no fault explains");
   history.refusals[{.use = SectorUse::kDirectory, .block = kDirectory.block, .error = ENOSPC}] = {};
+  ExpectCheckResult("no fault explains");
+  history.refusals[{.use = SectorUse::kUsage, .block = kDirectory.block, .error = ENOSPC}] = {};
+  ExpectCheckResult("valid");
+}
+
+TEST_F(HistoryCheckerTest, OnlyTheRootOfAProjectIsBusy) {
+  history.uses_snapshots = true;
+  MakeDirectory("project", kDirectory);
+  Complete({.type = kRemoveDirectory, .entry = {kRoot, "project"}, .error = EBUSY});
+  history.project_roots = {kOtherDirectory};
+  ExpectCheckResult("no fault explains");
+  history.project_roots = {kDirectory};
   ExpectCheckResult("valid");
 }
 

@@ -20,6 +20,7 @@ class EntryEditor {
       : session_(session), runner_(session.GetRunner()), trie_(trie), transaction_(transaction) {}
 
   [[nodiscard]] Transaction& GetTransaction() const { return transaction_; }
+  [[nodiscard]] Session& GetSession() const { return session_; }
 
   // `name` must outlive the editor.
   Task<Result<Position>> Find(InodeId directory, std::string_view name);

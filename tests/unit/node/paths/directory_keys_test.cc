@@ -259,6 +259,26 @@ TEST_P(DirectoryKeysWithoutLeaseTest, CreateDoesNotCommitAfterAChmodThatForbidsI
   EXPECT_TRUE(HasErrorCode(create->value(), EACCES));
 }
 
+TEST_P(DirectoryKeysWithoutLeaseTest, CreateByRootDoesNotCommitInAnImmutableDirectory) {
+  // Only the volume's first flag makes a cut, which would also abort the create.
+  for (const bool is_immutable : {true, false}) {
+    ASSERT_OK(Run(ChangeAttributes(second_, inner_, {.flags = ProtectionFlags{is_immutable}})));
+  }
+  ASSERT_OK(Run(first_.MakeNode(root_, {inner_, "early"}, S_IFREG | 0644)));
+  const EntryName entry = {inner_, "late"};
+  InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.kind == Command::Kind::kCompareAndWrite &&
+                   command.sector == inner_.GetAddress(kRootBucketIndex).sector;
+  });
+  const auto create = world_.Start(process_, first_.MakeNode(root_, entry, S_IFREG | 0644));
+  world_.RunFor(200ms);
+  ASSERT_OK(Run(ChangeAttributes(second_, inner_, {.flags = ProtectionFlags{true}})));
+  ASSERT_FALSE(create->has_value());
+  ReleaseCommands();
+  ASSERT_TRUE(world_.RunUntil([&] { return create->has_value(); }, 1s));
+  EXPECT_TRUE(HasErrorCode(create->value(), EPERM));
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, DirectoryKeysWithoutLeaseTest, testing::Bool(),
                          GetFencingModeName);
 INSTANTIATE_TEST_SUITE_P(Fencing, DirectoryKeysTest, testing::Bool(), GetFencingModeName);

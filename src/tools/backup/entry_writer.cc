@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/publish_protocol.h"
+#include "tools/backup/received_marks.h"
 #include "tools/backup/tree_operations.h"
 #include "tools/restore/pending_copy.h"
 
@@ -113,16 +114,22 @@ Status PublishMembers(const OwnedDescriptor& directory,
   return {};
 }
 
-Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& directory,
-                      const Member& member) {
+Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& staging,
+                      const OwnedDescriptor& directory, const Member& member) {
   const std::string name = GetLastName(member.path);
-  const Status status = OpenBeneath(root, member.hard_link_source, O_PATH | O_NOFOLLOW)
-                            .and_then([&](const OwnedDescriptor& source) {
-                              return ReplaceEntryName(directory, name, [&] {
-                                return AddLink(source, directory.Get(), name);
-                              });
-                            });
-  return AddPathToError("." + member.path, status);
+  const std::string& source_path = member.hard_link_source;
+  const auto create = [&]() -> Status {
+    const std::string source_name = GetLastName(source_path);
+    ASSIGN_OR_RETURN(const OwnedDescriptor parent,
+                     OpenBeneath(root, GetParentPath(source_path), O_PATH | O_DIRECTORY));
+    ASSIGN_OR_RETURN(const OwnedDescriptor source,
+                     OpenWithinMount(parent.Get(), source_name, O_PATH | O_NOFOLLOW));
+    return RunWithSuspendedMark(staging, parent, source_name, PathSide::kResult, source_path, [&] {
+      return ReplaceEntryName(directory, name,
+                              [&] { return AddLink(source, directory.Get(), name); });
+    });
+  };
+  return AddPathToError("." + member.path, create());
 }
 
 Status PrepareExistingDirectory(const OwnedDescriptor& directory) {

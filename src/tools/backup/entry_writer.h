@@ -31,8 +31,9 @@ Status CreateBufferedMember(const OwnedDescriptor& directory, const BufferedMemb
 Status PublishMembers(const OwnedDescriptor& directory,
                       const std::vector<const BufferedMember*>& files);
 
-Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& directory,
-                      const Member& member);
+// `staging` is for RunWithSuspendedMark.
+Status CreateHardLink(const OwnedDescriptor& root, const OwnedDescriptor& staging,
+                      const OwnedDescriptor& directory, const Member& member);
 
 // Lets the caller add entries to an existing directory, which inherit no ACL.
 Status PrepareExistingDirectory(const OwnedDescriptor& directory);

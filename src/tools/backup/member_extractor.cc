@@ -109,7 +109,7 @@ Status MemberExtractor::WriteBatch(const DirectoryPointer& directory,
   RETURN_IF_ERROR(WaitForJobs(dependencies));
   for (const BufferedMember& buffered : batch) {
     if (buffered.member.IsHardLink()) {
-      RETURN_IF_ERROR(CreateHardLink(root_, opened->descriptor, buffered.member));
+      RETURN_IF_ERROR(CreateHardLink(root_, staging_, opened->descriptor, buffered.member));
     }
   }
   return {};

@@ -16,9 +16,12 @@ class MemberExtractor {
  public:
   // A resumed extraction skips the members that `progress` counts, and removes the temporary names
   // of the interrupted one.
-  MemberExtractor(const OwnedDescriptor& root, std::set<std::string> nested_roots,
-                  const ReceiveProgress& progress)
-      : root_(root), nested_roots_(std::move(nested_roots)), progress_(progress) {}
+  MemberExtractor(const OwnedDescriptor& root, const OwnedDescriptor& staging,
+                  std::set<std::string> nested_roots, const ReceiveProgress& progress)
+      : root_(root),
+        staging_(staging),
+        nested_roots_(std::move(nested_roots)),
+        progress_(progress) {}
 
   // Takes the members in the order of BackupArchives::VisitMembers.
   Status Add(Member member, PaxReader& reader);
@@ -53,6 +56,7 @@ class MemberExtractor {
   static constexpr size_t kJobCount = 32;
 
   const OwnedDescriptor& root_;
+  const OwnedDescriptor& staging_;
   const std::set<std::string> nested_roots_;
   const ReceiveProgress progress_;
   uint64_t member_count_ = 0;

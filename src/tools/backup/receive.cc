@@ -1,15 +1,13 @@
 #include "tools/backup/receive.h"
 
-#include <fcntl.h>
-
 #include "base/units.h"
 #include "tools/admin/text.h"
 #include "tools/backup/interval_timer.h"
 #include "tools/backup/member_extractor.h"
 #include "tools/backup/receive_target.h"
+#include "tools/backup/received_marks.h"
 #include "tools/backup/result_check.h"
 #include "tools/backup/tree_operations.h"
-#include "tools/restore/node_requests.h"
 
 namespace diskbound {
 namespace {
@@ -39,7 +37,8 @@ Status ExtractAllMembers(BackupArchives& archives, const ReceiveTarget& target,
                          const ReceiveProgress& progress, const ReceiveOptions& options,
                          const BackupCallbacks& callbacks) {
   ASSIGN_OR_RETURN(std::set<std::string> nested_roots, target.ListNestedRoots());
-  MemberExtractor extractor(target.GetRoot(), std::move(nested_roots), progress);
+  MemberExtractor extractor(target.GetRoot(), target.GetStaging()->GetDescriptor(),
+                            std::move(nested_roots), progress);
   IntervalTimer checkpoint_timer(kReceiveCheckpointInterval);
   const auto add_member = [&](Member member, PaxReader& reader) -> Status {
     RETURN_IF_ERROR(extractor.Add(AdjustOwner(std::move(member), options), reader));
@@ -91,21 +90,6 @@ Result<bool> ApplyAllOperations(BackupArchives& archives, const ReceiveTarget& t
   return has_all_entries;
 }
 
-// Follows the extraction, because a marked file cannot be linked.
-Status RestoreMarks(BackupManifest& manifest, const ReceiveTarget& target,
-                    const BackupCallbacks& callbacks) {
-  return manifest.VisitMarkedFiles([&](const std::string& path) {
-    const Status status =
-        OpenBeneath(target.GetRoot(), path, O_PATH | O_NOFOLLOW).and_then(MarkLostWrites);
-    // Only root can mark a read-only file, and a node of release 0.4.0 marks none.
-    const bool is_refused = HasErrorCode(status, EACCES) || HasErrorCode(status, EPERM);
-    callbacks.report_notice(fmt::format("{} may have lost unsynced writes before the backup{}",
-                                        QuoteText("." + path),
-                                        is_refused ? "; " + status.error().ToString() : ""));
-    return is_refused ? Status() : AddPathToError("." + path, status);
-  });
-}
-
 Status ApplyBackup(BackupArchives& archives, BackupManifest& manifest,
                    std::span<const BackupArchives> chain, ReceiveTarget& target,
                    const ReceiveOptions& options, const BackupCallbacks& callbacks) {
@@ -123,8 +107,11 @@ Status ApplyBackup(BackupArchives& archives, BackupManifest& manifest,
   }
   if (target.GetStaging() != nullptr || !target.HasSnapshot(backup.snapshot.id)) {
     RETURN_IF_ERROR(MakeDirectoryWritable(target.GetRoot()));
-    RETURN_IF_ERROR(RestoreMarks(manifest, target, callbacks));
-    RETURN_IF_ERROR(target.GetStaging() != nullptr ? target.RemoveStaging() : Status());
+    RETURN_IF_ERROR(MarkMembers(target.GetRoot(), manifest, callbacks));
+    if (const StagingDirectory* const staging = target.GetStaging()) {
+      RETURN_IF_ERROR(RestoreSuspendedMarks(staging->GetDescriptor(), target.GetRoot(), manifest));
+      RETURN_IF_ERROR(target.RemoveStaging());
+    }
     RETURN_IF_ERROR(ApplyDirectoryAttributes(
         target.GetRoot(), AdjustOwner(archives.GetRoot(), options), /*is_new=*/false));
   }

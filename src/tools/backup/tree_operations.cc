@@ -7,7 +7,7 @@
 
 #include "tools/admin/node_client.h"
 #include "tools/backup/ordered_jobs.h"
-#include "tools/restore/node_requests.h"
+#include "tools/backup/received_marks.h"
 
 namespace diskbound {
 namespace {
@@ -43,24 +43,18 @@ Status RemoveBaseDirectory(const OwnedDescriptor& parent, const std::string& nam
   return {};
 }
 
-Status DetachEntry(const OwnedDescriptor& parent, const std::string& name,
+Status DetachEntry(const OwnedDescriptor& parent, const std::string& path,
                    const OwnedDescriptor& staging, const std::string& staged_name) {
+  const std::string name = GetLastName(path);
   // A move of a directory also needs the permission to write to it.
   if (geteuid() != 0) {
     std::ignore =
         OpenWithinMount(parent.Get(), name, O_PATH | O_DIRECTORY).and_then(MakeDirectoryWritable);
   }
-  const auto rename = [&] {
+  return RunWithSuspendedMark(staging, parent, name, PathSide::kBase, path, [&] {
     return CheckCall(renameat(parent.Get(), name.c_str(), staging.Get(), staged_name.c_str()),
                      "rename it");
-  };
-  Status status = rename();
-  // The source's file has lost its mark before the rename, so a member replaces this one.
-  if (HasErrorCode(status, EIO) &&
-      OpenWithinMount(parent.Get(), name, O_PATH | O_NOFOLLOW).and_then(ClearLostWrites)) {
-    status = rename();
-  }
-  return status;
+  });
 }
 
 Status ApplyTreeOperation(const TreeOperation& operation, const OwnedDescriptor& root,
@@ -77,7 +71,7 @@ Status ApplyTreeOperation(const TreeOperation& operation, const OwnedDescriptor&
     case kRemoveDirectory:
       return RemoveBaseDirectory(parent, name);
     case kDetach:
-      return DetachEntry(parent, name, staging, staged_name);
+      return DetachEntry(parent, operation.path, staging, staged_name);
     case kAttach:
       break;
   }

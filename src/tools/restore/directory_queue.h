@@ -19,7 +19,7 @@ struct DirectoryPair {
   OwnedDescriptor target;
   // This restore has created `target`, so its entries are probably missing.
   bool is_new = false;
-  Exposure exposure = Exposure::kNone;
+  Exposure exposure;
   std::atomic<bool> has_failure = false;
   std::atomic<bool> has_deferred_links = false;
 

@@ -51,7 +51,7 @@ mode_t GetPermissionBound(const Grants& grants, Principal principal, bool is_upp
 
 Result<Exposure> FindExposure(const SourceFile& source, const OwnedDescriptor& target,
                               std::optional<Exposure> parent, const RestoreOptions& options) {
-  if (parent && *parent != Exposure::kNone) {
+  if (parent && parent->is_exposed) {
     return *parent;
   }
   ASSIGN_OR_RETURN(struct stat status, target.ReadStatus());
@@ -71,12 +71,15 @@ Result<Exposure> FindExposure(const SourceFile& source, const OwnedDescriptor& t
     return !is_trusted && (GetPermissionBound(granted, principal, /*is_upper=*/true) &
                            ~GetPermissionBound(allowed, principal, /*is_upper=*/false)) != 0;
   };
-  if (parent ? std::ranges::any_of(granted | std::views::keys, gets_more) ||
-                   std::ranges::any_of(allowed | std::views::keys, gets_more)
-             : gets_more(owner)) {
-    return Exposure::kExposed;
+  Exposure exposure = parent.value_or(Exposure());
+  exposure.is_exposed = (!exposure.only_user || gets_more({ACL_USER, *exposure.only_user})) &&
+                        (parent ? std::ranges::any_of(granted | std::views::keys, gets_more) ||
+                                      std::ranges::any_of(allowed | std::views::keys, gets_more)
+                                : gets_more(owner));
+  if ((status.st_mode & (S_IXGRP | S_IXOTH)) == 0) {
+    exposure.only_user = status.st_uid;
   }
-  return (status.st_mode & (S_IXGRP | S_IXOTH)) == 0 ? Exposure::kOwnerOnly : Exposure::kNone;
+  return exposure;
 }
 
 }  // namespace diskbound

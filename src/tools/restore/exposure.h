@@ -6,12 +6,11 @@
 
 namespace diskbound {
 
-enum class Exposure : uint8_t {
-  kNone,
+struct Exposure {
   // The directory or an ancestor admits a user whom its source does not.
-  kExposed,
-  // The directory or an ancestor admits only its owner, so the directories below do not matter.
-  kOwnerOnly,
+  bool is_exposed = false;
+  // Set if the directory or an ancestor admits only this user, its owner.
+  std::optional<uid_t> only_user;
 };
 
 // `parent` is the result for the parent of `target`, or nothing if the user has named `target`.

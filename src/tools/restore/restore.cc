@@ -242,7 +242,7 @@ class TreeRestore {
     ASSIGN_OR_RETURN(SourceFile source,
                      SourceFile::Open(parent.source.descriptor.Get(), target.name));
     const bool is_directory = S_ISDIR(source.status.st_mode);
-    if (parent.exposure == Exposure::kExposed) {
+    if (parent.exposure.is_exposed) {
       RETURN_IF_ERROR(CheckNeedsNoCopy(target));
     }
     if (!is_directory && source.status.st_nlink > 1) {
@@ -253,7 +253,7 @@ class TreeRestore {
     if (is_directory && is_target) {
       return MakeError(EINVAL, "its source is TARGET itself");
     }
-    if (!parent.is_new && parent.exposure != Exposure::kExposed) {
+    if (!parent.is_new && !parent.exposure.is_exposed) {
       RETURN_IF_ERROR(target.Verify());
     }
     ASSIGN_OR_RETURN(const auto copy, restorer_.RestoreByCopy(source, target));

@@ -135,7 +135,7 @@ Status CheckReceivedBackup(const BackupIdentity& backup, BackupManifest& manifes
                          "the directory's snapshot {} differs from its backup: {}; receive the "
                          "backups into a new directory",
                          QuoteText(snapshot.GetPath().name), status.error().ToString())
-             : status;
+             : TolerateDeniedCheck(status, callbacks);
 }
 
 size_t CountReceivedBackups(std::span<const BackupArchives> chain, const ReceiveTarget& target) {

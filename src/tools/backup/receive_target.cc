@@ -361,12 +361,7 @@ Status ReceiveTarget::Finish(const BackupIdentity& backup, BackupManifest& manif
                      "directory",
                      status.error().ToString(), QuoteText(backup.snapshot.name));
   }
-  // With --no-owner, a mode can deny its own owner the access.
-  if (HasErrorCode(status, EACCES) && geteuid() != 0) {
-    callbacks.report_notice("only root can check the whole result: " + status.error().ToString());
-  } else {
-    RETURN_IF_ERROR(status);
-  }
+  RETURN_IF_ERROR(TolerateDeniedCheck(status, callbacks));
   SetBaseHold(path, /*is_held=*/true, callbacks);
   if (const SnapshotInfo* const base = FindSnapshot(backup.base.id)) {
     SetBaseHold({directory_, base->name}, /*is_held=*/false, callbacks);

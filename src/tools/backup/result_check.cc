@@ -1,5 +1,7 @@
 #include "tools/backup/result_check.h"
 
+#include <unistd.h>
+
 #include "tools/admin/text.h"
 #include "tools/backup/interval_timer.h"
 #include "tools/backup/member_loader.h"
@@ -136,6 +138,14 @@ Status CheckChanges(BackupManifest& manifest, ChangeSet& changes, const Snapshot
   // A file with new contents can have the attributes of the previous one.
   ASSIGN_OR_RETURN(const std::optional<std::string> path, manifest.FindUnconfirmedMember());
   return path ? MakeDifferenceError(snapshot, *path, "has not been written") : Status();
+}
+
+Status TolerateDeniedCheck(const Status& status, const BackupCallbacks& callbacks) {
+  if (!HasErrorCode(status, EACCES) || geteuid() == 0) {
+    return status;
+  }
+  callbacks.report_notice("only root can check the whole result: " + status.error().ToString());
+  return {};
 }
 
 Result<bool> IsChangeOfNestedRoot(const Change& change, const SnapshotSource& snapshot) {

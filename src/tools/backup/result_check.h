@@ -22,6 +22,10 @@ Status CheckMembers(BackupManifest& manifest, const SnapshotSource& snapshot, bo
 Status CheckChanges(BackupManifest& manifest, ChangeSet& changes, const SnapshotSource& snapshot,
                     const std::string& staging_path);
 
+// Turns the EACCES of a check into a notice, since a received mode can deny its own owner the
+// access.
+Status TolerateDeniedCheck(const Status& status, const BackupCallbacks& callbacks);
+
 // Whether `change` concerns only the root of another project, which has its own backups.
 Result<bool> IsChangeOfNestedRoot(const Change& change, const SnapshotSource& snapshot);
 

@@ -9,6 +9,6 @@
 
 **Cause.** `FindExposure` (`tools/restore/exposure.cc`) returns `kOwnerOnly` for a directory that admits only its owner, and then checks nothing below it. That owner can still gain access there.
 
-**Proposed fix.** Pass that owner's uid down, and below such a directory compare the grants of that one principal.
+**Fix.** Below a directory that admits only its owner, `FindExposure` goes on comparing what that user may do.
 
 **Test.** `tests/regression/bug_2960_restore_below_private_directory.py`.

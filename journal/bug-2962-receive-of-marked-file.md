@@ -10,6 +10,7 @@
 **Cause.** The receiver's file has the mark, so `rename` and `link` give `EIO`. `CreateHardLink` returns that error. `DetachEntry` clears the mark, and assumes that a
 member will replace the file. After a `repair` none does, so `CheckChanges` reports a modification.
 
-**Proposed fix.** Make a marked file a member whenever the backup renames or links it. For the archives that exist already, record the marks that `receive` clears, and set them again in `RestoreMarks`.
+**Fix.** If the mark prevents a rename or a link, `receive` records the path in its staging directory and clears the mark. It sets the mark again
+before the snapshot, unless a member has replaced the file. The record makes that survive an interruption.
 
 **Test.** `tests/regression/bug_2962_receive_of_marked_file.py`.

@@ -9,6 +9,6 @@ The first `receive` succeeds. The next one, which names the whole series, gives 
 
 **Cause.** `CheckReceivedBackup` (`tools/backup/receive.cc`) returns the `EACCES` of `CheckMembers`, which `ReceiveTarget::Finish` turns into a notice.
 
-**Proposed fix.** Print the same notice in both.
+**Fix.** The check of a skipped backup also turns `EACCES` into a notice.
 
 **Test.** `tests/regression/bug_2963_user_repeats_receive.py`.

@@ -12,7 +12,7 @@ from snapshot_commands import run_diskbound
 OWNER_ID = 1000
 
 
-@register_case(wrong_result=r"the owner's read after the restore: b'secret', expected")
+@register_case()
 def check_restored_file_stays_private(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     project = f"{root}/project"

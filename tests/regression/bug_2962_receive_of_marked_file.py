@@ -16,11 +16,7 @@ from snapshot_commands import read_tree, run_diskbound
 MARK_NAME = "user.diskbound.lost_writes"
 
 
-@register_case(
-    "repair",
-    "link",
-    wrong_result=r"the result of receive: \(1, .*(has been modified, but not|cannot link the copy)",
-)
+@register_case("repair", "link")
 def check_series_is_received(cluster, variant):
     root, writer_root = cluster.start_nodes("node", "writer")
     project = f"{root}/project"
@@ -58,3 +54,5 @@ def check_series_is_received(cluster, variant):
     error = result.stderr if result.returncode != 0 else ""
     expect_equal((result.returncode, error), (0, ""), "the result of receive")
     expect_equal(read_tree(f"{root}/copy"), read_tree(f"{project}/.snapshots/second"), "the copy")
+    received_mark = get_outcome(os.getxattr, f"{root}/copy/tiles/file", MARK_NAME)
+    expect_equal(received_mark, mark, "the received file's mark")

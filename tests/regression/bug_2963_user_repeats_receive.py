@@ -13,11 +13,7 @@ from snapshot_commands import run_diskbound
 USER_ID = 1000
 
 
-@register_case(
-    "file",
-    "directory",
-    wrong_result=r"the result of receiving second: \(1, .*/first/.*Permission denied",
-)
+@register_case("file", "directory")
 def check_received_backup_is_skipped(cluster, variant):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.chmod(cluster.directory, 0o755)

@@ -46,4 +46,7 @@ inline constexpr int64_t kIncompleteAccessTime = 219'000'001;
 // A repair has also lost the owner and the mode.
 inline constexpr int64_t kLostInodeAccessTime = 219'000'002;
 
+// The modification time that a snapshot shows for a directory whose times are damaged.
+inline constexpr int64_t kLostModificationTime = 219'000'003;
+
 }  // namespace diskbound::repair_protocol

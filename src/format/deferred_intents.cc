@@ -4,6 +4,8 @@
 
 #include <chrono>
 
+#include "format/version_records.h"
+
 namespace diskbound {
 namespace {
 
@@ -22,17 +24,19 @@ bool HasOtherEffect(const Bytes& body, EntryEffect effect) {
   return false;
 }
 
-// Format 2 recorded no outcome, so any change after the file's first commit counts as its rename.
-bool MayHaveFormat2Rename(const Inode& inode, const Inode& base, bool has_intent) {
-  // Release 0.2.0 postdated the change time at the first commit, and its rename wrote no inode.
+// Release 0.2.0 postdated the change time at the first commit, and its rename wrote no inode.
+bool IsPostdated(const Inode& inode) {
   constexpr std::chrono::nanoseconds kPostdatingOffset = std::chrono::milliseconds(250);
-  const bool is_postdated =
-      inode.writer != inode.creator &&
-      absl::int128(inode.change_time) - inode.modification_time >= kPostdatingOffset.count();
+  return inode.writer != inode.creator &&
+         absl::int128(inode.change_time) - inode.modification_time >= kPostdatingOffset.count();
+}
+
+// Format 2 recorded no outcome, so any change after the file's first commit may follow its rename.
+bool MayHaveFormat2Rename(const Inode& inode, const Inode& base, bool has_intent) {
   // A file that has started without the write lock has no first commit.
   const bool is_unchanged = AwaitsFirstCommit(base) || (!has_intent && base.lock_epoch == 0 &&
                                                         base.change_time == base.modification_time);
-  return is_postdated || !is_unchanged;
+  return IsPostdated(inode) || !is_unchanged;
 }
 
 }  // namespace
@@ -106,6 +110,18 @@ Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image) {
                              ? MayHaveFormat2Rename(inode, base, image.previous_body.has_value())
                              : inode.has_committed_entry_intent;
   return has_begun ? Outcome::kPending : Outcome::kAborted;
+}
+
+bool IsEntryOutcomeUnknown(const Inode& inode, const RecordImage& image) {
+  if (!inode.predates_format3 || IsPostdated(inode)) {
+    return false;
+  }
+  // A rename changes only the change time.
+  std::optional<Inode> base = DecodeBody<Inode>(image.previous_body.value_or(Bytes()));
+  if (base) {
+    base->change_time = inode.change_time;
+  }
+  return !base || GetSnapshotFields(*base) != GetSnapshotFields(inode);
 }
 
 Bytes AbortInodeIntent(const Bytes& body) {

@@ -25,6 +25,9 @@ Bytes ResolveEntryIntents(const Bytes& body, absl::FunctionRef<Outcome(Stamp)> g
 // Returns the outcome of the deferred intent in the entry for `inode`, given the inode's value and
 // its `image`, but no journal. kPending means that a transaction has begun to commit the intent.
 Outcome InferEntryOutcome(const Inode& inode, const RecordImage& image);
+// For a result of kPending: whether the evidence is only that an inode of format 2 has had another
+// change, which may or may not have followed its rename.
+bool IsEntryOutcomeUnknown(const Inode& inode, const RecordImage& image);
 
 // Returns the value of the inode `body` after the abort of its deferred intent.
 Bytes AbortInodeIntent(const Bytes& body);

@@ -15,12 +15,14 @@ from snapshot_commands import read_tree, run_diskbound
 def find_sector(root, variant):
     if variant == "file_inode":
         return get_inode_sector(f"{root}/data/tiles/file")
+    if variant == "old_bucket":
+        return get_inode_sector(f"{root}/data/tiles") + ROOT_BUCKET_INDEX
     if variant == "new_bucket":
         return get_inode_sector(f"{root}/data/new") + ROOT_BUCKET_INDEX
     return get_inode_sector(f"{root}/data/tiles") + (STATE_INDEX if variant == "times" else 0)
 
 
-@register_case("file_inode", "directory_inode", "times", "new_bucket")
+@register_case("file_inode", "directory_inode", "times", "old_bucket", "new_bucket")
 def check_restored_tree_equals_the_snapshot(cluster, variant):
     lun = LunFile(cluster, size="256M")
     root = cluster.mount_node("node")
@@ -42,8 +44,8 @@ def check_restored_tree_equals_the_snapshot(cluster, variant):
     prefix = f"{cluster.directory}/2-incremental"
     arguments = "send", "-i", "@first", f"{root}@second", "--output", prefix
     result = cluster.run_command(cluster.binary, *arguments)
-    if variant == "file_inode" and result.returncode == 1:
-        # The base no longer says what the receiver has under that name.
+    if variant == "old_bucket" and result.returncode == 1:
+        # The base no longer says what the receiver has in that directory.
         expect_true("full backup" in result.stderr, f"no remedy in {result.stderr!r}")
         return
     expect_equal(result.returncode, 0, f"the exit code of send ({result.stderr})")

@@ -6,7 +6,7 @@ from harness import expect_equal, register_case, write_file
 from snapshot_commands import run_diskbound
 
 
-@register_case(wrong_result=r"the standard error of snapshot diff: '.*comparing all files")
+@register_case()
 def check_diff_uses_change_hints(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     for project in "pq":

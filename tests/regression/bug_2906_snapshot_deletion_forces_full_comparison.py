@@ -11,10 +11,7 @@ FILE_COUNT = 1500
 ROUND_COUNT = 3
 
 
-@register_case(
-    wrong_result=r"the standard error of snapshot diff: '.*a removal on a full volume or a repair",
-    is_intermittent=True,
-)
+@register_case()
 def check_diff_uses_change_hints(cluster):
     names = [f"node{index}" for index in range(1 if cluster.is_control else NODE_COUNT)]
     mounts = cluster.start_nodes(*names, lease_seconds=4)

@@ -18,7 +18,7 @@ def zero_group_records(lun):
         lun.zero_sectors(sector)
 
 
-@register_case(wrong_result=r"the number of salvaged files: [1-9]\d*,")
+@register_case()
 def check_removed_files_stay_removed(cluster):
     lun = LunFile(cluster, lease_seconds=4)
     mount = cluster.mount_node("node")

@@ -28,7 +28,7 @@ Task<Result<bool>> EntryVerifier::SearchParent(InodeId id, const Inode& inode, b
   std::optional<RecordAddress> address = inode.parent.GetAddress(kRootBucketIndex);
   for (size_t depth = 0; address && IsOnDevice(reader_.GetVolume(), *address); ++depth) {
     RecordVersionPointer version = allows_cached ? reader_.FindCachedRecord(*address) : nullptr;
-    if (!version || !version->Is<InteriorBucket>()) {
+    if (!version || (!version->Is<InteriorBucket>() && version->issue_time < start_time_)) {
       CO_ASSIGN_OR_RETURN(version, co_await reader_.Read(*address));
     }
     if (const auto interior = DecodeBody<InteriorBucket>(version->body)) {

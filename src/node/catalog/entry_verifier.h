@@ -9,7 +9,8 @@ namespace diskbound {
 // Serves one epoch, like ProjectResolver: the entry counts if it existed at any time in that epoch.
 class EntryVerifier {
  public:
-  explicit EntryVerifier(RecordReader& reader) : reader_(reader) {}
+  explicit EntryVerifier(RecordReader& reader)
+      : reader_(reader), start_time_(reader.AdvanceClock()) {}
 
   // For the file `id`, whose value `inode` has one link and `identifies_entry`. Returns false also
   // after a concurrent rename, and if a bucket is damaged.
@@ -18,10 +19,12 @@ class EntryVerifier {
  private:
   static constexpr size_t kFileCacheSize = 65536;
 
-  // With `allows_cached`, only the leaf is read from the device.
+  // With `allows_cached`, it uses cached interior buckets, and a leaf that was read in this epoch.
   Task<Result<bool>> SearchParent(InodeId id, const Inode& inode, bool allows_cached);
 
   RecordReader& reader_;
+  // On the clock of `reader_`.
+  const uint64_t start_time_;
   // By file and directory. One read of a leaf confirms all its files.
   BoundedCache<std::pair<InodeId, InodeId>, bool> results_{kFileCacheSize};
 };

@@ -32,12 +32,7 @@ Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const 
     start.own.project = kAllProjects;
   }
   CO_ASSIGN_OR_RETURN(ProjectMembership membership, co_await ResolveChain(start));
-  const auto is_foreign = [&](const SnapshotEntry& snapshot) {
-    return snapshot.epoch >= inode.birth_epoch && snapshot.project != membership.project;
-  };
-  // A wrong parent matters only to the snapshots of another project.
-  if (!S_ISDIR(inode.mode) && inode.link_count == 1 && membership.project != kAllProjects &&
-      std::ranges::any_of(catalog_->GetSnapshots(), is_foreign)) {
+  if (!S_ISDIR(inode.mode) && inode.link_count == 1 && membership.project != kAllProjects) {
     if (!is_in_parent) {
       CO_ASSIGN_OR_RETURN(is_in_parent, co_await entries_.IsInParent(id, inode));
     }

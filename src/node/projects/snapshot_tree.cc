@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/concurrency.h"
+#include "base/repair_protocol.h"
 #include "format/name_hash.h"
 #include "format/rebuild_marks.h"
 #include "node/versions/epoch_reader.h"
@@ -116,7 +117,8 @@ Task<Result<Inode>> SnapshotTree::ReadVersion(Pass& pass, InodeId id, bool reads
   const std::optional<DirectoryState> stored =
       DecodeBody<DirectoryState>(state_body.value_or(Bytes()));
   pass.has_substituted_times |= !stored;
-  const DirectoryState state = stored.value_or(DirectoryState());
+  const DirectoryState state =
+      stored.value_or(DirectoryState{.modification_time = repair_protocol::kLostModificationTime});
   inode.modification_time = state.modification_time;
   inode.change_time = std::max(inode.change_time, state.change_time);
   co_return inode;
@@ -180,6 +182,7 @@ Task<Status> SnapshotTree::SearchSubtrie(Pass& pass, RecordAddress address, size
     const auto entry = std::ranges::find(leaf.entries, names[index], &DirectoryEntry::name);
     if (entry != leaf.entries.end()) {
       found[index].live_id = entry->inode;
+      found[index].inode.mode = DTTOIF(entry->type);
     }
   }
   co_return Status();

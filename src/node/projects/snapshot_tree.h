@@ -17,6 +17,7 @@ class SnapshotTree {
   struct NamedInode {
     // Zero for a missing name.
     InodeId live_id;
+    // Has only the file type unless the inode has been read.
     Inode inode;
     bool is_nested_project = false;
   };

@@ -148,6 +148,12 @@ Task<Result<std::vector<InodeBlock>>> TakeFromRetention(TransactionRunner& runne
     }
     Result<Inode> node = version ? DecodeListNode(**version) : tl::unexpected(version.error());
     if (!node && count == 0) {
+      // Unless the head is unchanged, a peer has taken the node.
+      CO_ASSIGN_OR_RETURN(const RecordVersionPointer current,
+                          co_await runner.ReadResolvedRecord(address));
+      if (current->body != transaction.GetOriginal(address)->body) {
+        break;
+      }
       CO_RETURN_IF_ERROR(
           co_await runner.GetEpochGate().RecordUnlistedChange(transaction.GetEpoch()));
       // The commit shows that no peer has taken the node.

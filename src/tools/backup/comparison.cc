@@ -87,10 +87,32 @@ class TreeComparison {
     return visit(batch.names);
   }
 
+  // A file whose old inode is damaged gets only its id and type, so it counts as removed or
+  // changed.
+  Result<FetchedFiles> FetchDamagedOldFiles(const std::string& directory, const Names& names) {
+    ASSIGN_OR_RETURN(FetchedFiles fetched, old_->Fetch(directory, names, FetchDetail::kExistence));
+    for (size_t index = 0; index < names.size(); ++index) {
+      FetchedFile& file = fetched.files.at(index);
+      const Result<FetchedFiles> single =
+          old_->Fetch(directory, {names[index]}, FetchDetail::kAttributes);
+      if (HasErrorCode(single, EIO) && file.mode != 0 && !S_ISDIR(file.mode)) {
+        file.link_count = 1;
+        continue;
+      }
+      RETURN_IF_ERROR(single);
+      file = single->files.at(0);
+    }
+    return fetched;
+  }
+
   Result<std::vector<Entry>> FetchEntries(const SnapshotSource& snapshot,
                                           const std::string& directory, const Names& names,
                                           FetchDetail detail = FetchDetail::kAttributes) {
-    ASSIGN_OR_RETURN(const FetchedFiles fetched, snapshot.Fetch(directory, names, detail));
+    Result<FetchedFiles> result = snapshot.Fetch(directory, names, detail);
+    if (&snapshot == old_ && HasErrorCode(result, EIO)) {
+      result = FetchDamagedOldFiles(directory, names);
+    }
+    ASSIGN_OR_RETURN(const FetchedFiles fetched, std::move(result));
     std::vector<Entry> entries;
     entries.reserve(names.size());
     for (size_t index = 0; index < names.size(); ++index) {

@@ -1,5 +1,6 @@
 #include "tools/backup/send.h"
 
+#include "base/repair_protocol.h"
 #include "base/units.h"
 #include "tools/admin/text.h"
 #include "tools/backup/backup_output.h"
@@ -141,6 +142,12 @@ class MemberSender {
     if (loaded.is_nested_project) {
       callbacks_.report_notice(
           fmt::format("{} is another project; the backup lacks its files",
+                      QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
+    }
+    if (const timespec time = loaded.member.attributes.status.st_mtim;
+        time.tv_sec == 0 && time.tv_nsec == repair_protocol::kLostModificationTime) {
+      callbacks_.report_notice(
+          fmt::format("the times of {} are damaged; the backup has one in 1970",
                       QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
     }
     if (loaded.member.has_lost_writes) {

@@ -56,7 +56,7 @@ struct Suspects {
 
   // Blocks that were marked twice. An extent owns them only if its checksum matches.
   BlockSet contested_blocks;
-  // Files whose extent tree must be rebuilt.
+  // Files that must move to lost+found, with a rebuilt extent tree.
   absl::flat_hash_set<InodeId> damaged_files;
   // From entries that a repair removes, and from buckets that no directory points to.
   absl::flat_hash_map<InodeId, std::string> former_names;
@@ -165,6 +165,9 @@ struct Analysis {
   std::set<SlotIndex> slots_with_lost_pool;
   // The nodes of these slots may still write the deferred body of an inode.
   std::set<SlotIndex> slots_with_late_bodies;
+  // A bucket or a whole directory is damaged, so inodes may have lost their entries.
+  bool has_lost_entries = false;
+  uint64_t dangling_entry_count = 0;
   // The repair of a reported problem may free the block of an inode.
   bool may_free_inode = false;
 

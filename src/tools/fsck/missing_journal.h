@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "format/inode_records.h"
 #include "format/node_records.h"
 
 namespace diskbound {
@@ -20,6 +21,9 @@ struct MissingJournal {
   // By sequence number, for the deferred intents to which the rule for ordinary ones does not
   // apply.
   std::map<uint64_t, Outcome> deferred_outcomes;
+  // The files that may or may not have been renamed, with their temporary names. A repair moves
+  // them to lost+found.
+  std::map<InodeId, std::string> undecided_files;
 };
 
 }  // namespace diskbound

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "format/tree_removal.h"
+#include "tools/fsck/name_lookup.h"
 #include "tools/fsck/snapshot_check.h"
 
 namespace diskbound {
@@ -208,8 +210,10 @@ class SpaceCheck {
                       std::back_inserter(analysis_.free_runs));
   }
 
-  [[nodiscard]] bool AreInodesMissing() const {
-    return analysis_.recorded_usage.inode_count > static_cast<int64_t>(analysis_.GetInodeCount());
+  [[nodiscard]] bool MayMissInodes(uint64_t damaged_inode_count = 0) const {
+    return analysis_.is_usage_incomplete ||
+           std::cmp_greater(analysis_.recorded_usage.inode_count,
+                            analysis_.GetInodeCount() + damaged_inode_count);
   }
 
   // The regions from `compared_region_count` on are beyond an inferred size, and have no record.
@@ -221,7 +225,7 @@ class SpaceCheck {
     }
     // Free blocks can hold inodes that were written and never committed. So groups without a bitmap
     // are searched only if inodes may be missing, and what they hold does not end the search.
-    if (!analysis_.is_usage_incomplete && !AreInodesMissing()) {
+    if (!MayMissInodes()) {
       co_return Status();
     }
     const uint64_t compared_end = compared_region_count * superblock_.groups_per_region;
@@ -232,6 +236,10 @@ class SpaceCheck {
     // told from an unused one in any other way.
     for (const UnknownGroups& groups : regions) {
       CO_RETURN_IF_ERROR(co_await SearchUnknownGroups(groups));
+    }
+    // After a repair by release 0.4.0, a file with an entry can also name a removed directory.
+    if (analysis_.has_lost_entries && MayMissInodes(analysis_.dangling_entry_count)) {
+      co_return co_await tree_.CheckDetached(std::move(parentless_files_));
     }
     co_return Status();
   }
@@ -261,7 +269,7 @@ class SpaceCheck {
       CO_ASSIGN_OR_RETURN(const bool has_record, co_await HasAnyRecord(group));
       is_empty[group] = !has_record;
       analysis_.ReportProgress("groups without a bitmap");
-      co_return has_record ? co_await SearchGroup(group, ~BlockMask()) : Status();
+      co_return has_record ? co_await SearchGroup(group, std::nullopt) : Status();
     };
     co_return co_await RunConcurrently(groups.mask.size(), kChunkConcurrency, search);
   }
@@ -286,8 +294,28 @@ class SpaceCheck {
     co_return false;
   }
 
-  Task<Status> SearchGroup(uint64_t group, BlockMask allocated) {
-    const BlockMask leaked = allocated & ~GetExpectedMask(analysis_, group);
+  // A tree's removal frees most files without changing them. Moves those of `inodes` that may be
+  // such files to `parentless_files_`.
+  Task<Status> SeparateParentlessFiles(std::vector<std::pair<InodeId, Inode>>& inodes) {
+    std::map<InodeId, bool> is_linked_by_parent;
+    for (auto& element : std::exchange(inodes, {})) {
+      const InodeId parent = element.second.parent;
+      const bool may_be_freed =
+          MayBeFreedWithParent(element.second) && analysis_.reader.IsAllocatable(parent.block);
+      if (may_be_freed && !is_linked_by_parent.contains(parent)) {
+        CO_ASSIGN_OR_RETURN(const Inode directory,
+                            co_await ReadInodeOrDefault(analysis_.reader, parent));
+        is_linked_by_parent[parent] = directory.link_count > 0;
+      }
+      (may_be_freed && !is_linked_by_parent[parent] ? parentless_files_ : inodes)
+          .push_back(std::move(element));
+    }
+    co_return Status();
+  }
+
+  // `allocated` is the group's bitmap, unless that is lost.
+  Task<Status> SearchGroup(uint64_t group, std::optional<BlockMask> allocated) {
+    const BlockMask leaked = allocated.value_or(~BlockMask()) & ~GetExpectedMask(analysis_, group);
     const std::vector<BlockRun> runs = ConvertToRuns(leaked, superblock_.GetFirstBlock(group));
     std::vector<std::pair<InodeId, Inode>> inodes;
     CO_RETURN_IF_ERROR(
@@ -302,6 +330,9 @@ class SpaceCheck {
           co_return Status();
         }));
     analysis_.ReportProgress("leaked blocks");
+    if (!allocated) {
+      CO_RETURN_IF_ERROR(co_await SeparateParentlessFiles(inodes));
+    }
     const Semaphore::Permit permit = co_await tree_mutex_.Acquire();
     co_return co_await tree_.CheckDetached(std::move(inodes));
   }
@@ -351,6 +382,7 @@ class SpaceCheck {
   Semaphore tree_mutex_{analysis_.volume.runtime, 1};
   bool is_reporting_ = false;
   std::vector<StaleRecord> stale_records_;
+  std::vector<std::pair<InodeId, Inode>> parentless_files_;
 };
 
 }  // namespace

@@ -180,6 +180,8 @@ Task<Status> TreeCheck::CheckEntry(EntryItem item) {
   }
   if (!inode || IsBeingReclaimed(*inode)) {
     analysis_.Report(ProblemType::kDanglingEntry, file, "it is free, deleted or damaged");
+    ++analysis_.dangling_entry_count;
+    analysis_.has_lost_entries |= item.entry.type == DT_DIR;
     tries_.RemoveEntry(item);
     co_return Status();
   }

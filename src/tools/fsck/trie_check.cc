@@ -60,7 +60,7 @@ void TrieCheck::CheckBucket(const BucketPosition& position, const RecordValue& v
   }
   analysis_.Report(ProblemType::kBadRecord, *position.directory,
                    fmt::format("its bucket in sector {} is damaged", address.sector));
-  analysis_.AddFix(ReplaceRecord(kTrieStage, address, LeafBucket()));
+  EmptyBucket(address);
 }
 
 Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
@@ -79,7 +79,7 @@ Task<Status> TrieCheck::CheckTrieBlock(TrieItem item) {
         is_trie_block ? ProblemType::kCrossLinkedBlock : ProblemType::kBadRecord, *parent.directory,
         fmt::format("its bucket in sector {} points to block {}, which {}", parent.address.sector,
                     children.block, is_trie_block ? "has another owner" : "holds no bucket of it"));
-    analysis_.AddFix(ReplaceRecord(kTrieStage, parent.address, LeafBucket()));
+    EmptyBucket(parent.address);
     co_return Status();
   }
   analysis_.report.used_block_count += analysis_.MarkRecordBlock(*parent.directory, children.block);
@@ -122,6 +122,11 @@ void TrieCheck::CheckLeaf(const BucketPosition& position, LeafBucket leaf) {
     }
     work_.Push(std::move(item));
   }
+}
+
+void TrieCheck::EmptyBucket(RecordAddress address) {
+  analysis_.has_lost_entries = true;
+  analysis_.AddFix(ReplaceRecord(kTrieStage, address, LeafBucket()));
 }
 
 void TrieCheck::RemoveEntry(const EntryItem& item) {

@@ -47,6 +47,7 @@ class TrieCheck {
  private:
   void CheckBucket(const BucketPosition& position, const RecordValue& value);
   void CheckLeaf(const BucketPosition& position, LeafBucket leaf);
+  void EmptyBucket(RecordAddress address);
 
   Analysis& analysis_;
   WorkStack<Item>& work_;

@@ -243,6 +243,18 @@ TEST_F(DeferredIntentToolTest, LostJournalKeepsTheRenameOfAFileOfFormat2) {
             (std::map<std::string, InodeId>{{"tile.png", tile}}));
 }
 
+TEST_F(DeferredIntentToolTest, LostJournalGuessesNoNameForAChangedFileOfFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  BeginChange([](Inode& inode) {
+    inode.mode = S_IFREG | 0444;
+    ++inode.change_time;
+  });
+  EXPECT_THAT(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+              testing::IsEmpty());
+  EXPECT_EQ(GetInode(tile).link_count, 1);
+  EXPECT_EQ(GetInode(tile).mode, S_IFREG | 0444);
+}
+
 TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortHorizon) {
   // Release 0.2.0 postdated the change time, and its rename wrote no inode.
   ConvertTileToFormat2(/*time_offset=*/250'000'000);

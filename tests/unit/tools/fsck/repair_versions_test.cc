@@ -292,6 +292,104 @@ TEST_P(RepairVersionsTest, LostCopyHidesNoOlderOne) {
   ExpectDeletionFreesAll({"old", "second"});
 }
 
+TEST_P(RepairVersionsTest, FilesOfARemovedDirectoryAreSalvagedIfEntriesAreLost) {
+  const InodeId id = GetId("p/d/file");
+  const SectorNumber leaf = GetSector("p/d", kRootBucketIndex);
+  MakeDirectories({"removed"});
+  const InodeId removed = GetId("removed");
+  CHECK(Run(first_.RemoveDirectory(root_, GetEntry("removed"))));
+  WaitForReclamation();
+  const Superblock superblock = first_.GetSuperblock();
+  const RepairReport report = RepairOffline([&] {
+    // As after a rebuild by release 0.4.0.
+    EditStoredInode(id, [&](Inode& inode) { inode.parent = removed; });
+    ZeroSectors(leaf);
+    ZeroSectors(superblock.GetGroupAddress(superblock.GetGroup(id.block)).sector);
+  });
+  ASSERT_THAT(report.salvaged_paths, testing::SizeIs(1));
+  EXPECT_EQ(GetId(report.salvaged_paths.front()), id);
+}
+
+TEST_P(RepairVersionsTest, RepairThatStopsAtAnyWriteLosesNoVersion) {
+  TakeSnapshot("p", "s");
+  WriteFile("p/d/file", "new");
+  WriteFile("p/d/second", "second");
+  MakeDirectories({"p/e"});
+  WriteFile("p/e/salvaged", "salvaged");
+  TakeSnapshot("", "volume");
+  const Tree volume_tree = ReadSnapshotTree(".snapshots/volume");
+  TakeSnapshot("p", "t");
+  const std::vector<SectorNumber> sectors = {GetSector("p/d/file"), GetSector("p/d"),
+                                             GetSector("p/e", kRootBucketIndex)};
+  std::optional<SectorStore> damaged;
+  for (int write_count = 0, is_finished = 0; is_finished == 0 && !HasFailure(); write_count += 3) {
+    SCOPED_TRACE(write_count);
+    RepairOffline([&] {
+      std::ranges::for_each(sectors, [&](SectorNumber sector) { ZeroSectors(sector); });
+      damaged = damaged.value_or(lun_.GetStore());
+      lun_.GetStore() = *damaged;
+      int remaining_count = write_count;
+      lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+        plan.is_refused = command.kind != Command::Kind::kRead && remaining_count-- <= 0;
+      });
+      is_finished = Run(RepairVolume(process_, first_device_, {}, true)).has_value() ? 1 : 0;
+      Heal();
+      CHECK(Run(RepairVolume(process_, first_device_, {}, /*were_hosts_reset=*/true)));
+    });
+    EraseFreeBlocks();
+    EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s/d"), (Tree{{"file", "old"}}));
+    EXPECT_EQ(ReadSnapshotFile("p/.snapshots/t/d/file"), "EIO");
+    EXPECT_EQ(ReadSnapshotFile("p/.snapshots/t/d/second"), "second");
+    EXPECT_EQ(ReadSnapshotFile("p/.snapshots/t/e/salvaged"), "EIO");
+    EXPECT_EQ(ReadSnapshotTree(".snapshots/volume"), volume_tree);
+    ExpectExactUsage();
+  }
+}
+
+TEST_P(RepairVersionsTest, RebuildKeepsUnsyncedWritesAndUnwritableFiles) {
+  WriteFile("p/d/unwritable", "old");
+  const SectorNumber unwritable = GetSector("p/d/unwritable");
+  const SectorNumber state = GetSector("p/d", kDirectoryStateIndex);
+  std::vector<FileHandle> handles;
+  for (const std::string path : {"p/d/file", "p/d/new.tmp"}) {
+    handles.push_back(Run(first_.Create(root_, GetEntry(path), 0644, O_WRONLY))->handle);
+    ASSERT_OK(Run(Append(first_, handles.back(), "+")));
+  }
+  const EntryName entry = GetEntry("p/d");
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == state ||
+                      (command.sector == unwritable && command.kind != Command::Kind::kRead);
+  });
+  const std::string path = RepairOnline(entry);
+  for (const FileHandle handle : handles) {
+    ASSERT_OK(Run(first_.Sync(handle)));
+    first_.Release(handle);
+  }
+  Heal();
+  RepairOnline(GetEntry(path));
+  RepairOnline(GetEntry("p/d/unwritable"));
+  TakeSnapshot("p", "s");
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s/d"),
+            (Tree{{"file", "old+"}, {"new.tmp", "+"}, {"unwritable", "old"}}));
+  ExpectExactUsage();
+}
+
+TEST_P(RepairVersionsTest, RepairOfAFullVolumeKeepsItsSnapshots) {
+  TakeSnapshot("p", "s");
+  WriteFile("p/d/file", "new");
+  WriteFile("p/d/second", "second");
+  TakeSnapshot("p", "t");
+  for (int index = 0;
+       TryWriteFile(first_, fmt::format("q/{}", index), std::string(1 << 20, 'f'));) {
+    ++index;
+  }
+  const SectorNumber sector = GetSector("p/d/file");
+  RepairOffline([&] { ZeroSectors(sector); });
+  EXPECT_EQ(ReadSnapshotFile("p/.snapshots/s/d/file"), "old");
+  EXPECT_EQ(ReadSnapshotFile("p/.snapshots/t/d/second"), "second");
+  ExpectDeletionFreesAll({"s", "t"});
+}
+
 TEST_P(RepairVersionsTest, ProjectWithoutRootOrEntryGetsARootInLostAndFound) {
   MakeDirectories({"top"});
   MovePath("p", "top/p");

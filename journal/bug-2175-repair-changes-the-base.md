@@ -10,7 +10,8 @@ the file.
 
 **Fix.** `receive` removes such a directory with its entries. The target's earlier snapshots keep them.
 
-**Open.** Until then, the restored tree has the entry as it was before the damage. The known issues list that. Refusing an incremental send
-would need a field of the epoch record that tells a repair from a removal on a full volume.
+**Second fix.** The restored tree still differed from the snapshot, with exit code 0. Now [the repair copies what it changes](repairs-and-snapshots.md), so the base
+stays as the receiver has it, and the comparison finds the repair's changes. A file of the base with a damaged inode counts as removed or changed. If a directory of the base is unreadable, `send -i` fails and names the remedy.
+`bug_2175_backup_across_a_repair.py` tests that. A base that a repair of 0.4.0 has changed cannot be recognized.
 
 **Test.** `ContentsTest.test_directory_whose_file_a_repair_has_dropped_is_removed` in `tests/history/test_backup.py`.

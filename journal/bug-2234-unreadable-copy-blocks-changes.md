@@ -1,8 +1,12 @@
-# Bug 2234: an unreadable copy fails changes of the live record
+# Bug 2234: an unreadable copy failed changes of the live record
 
-**Found by** seed 5000754, in which `open` with `O_TRUNC` gave `EIO` although the file's own sectors were intact. It has not been shown on real mounts.
+**Found by** seed 5000754.
 
-**Cause.** The first change of a record after a cut copies it, and `ListOlderCopies` reads the previous copy to carry on its list of older ones. A medium error there fails the change.
+**Symptom.** `open` with `O_TRUNC` gave `EIO`, although the file's own sectors were intact.
 
-**Not fixed.** The call has no effect, and nothing is lost. Treating the copy as missing would let a transient error remove that record from all earlier snapshots. Listing the unreadable
-copy without its predecessors would need a reader that follows chains. The simulator still rejects the error if it hits a change of a file's contents.
+**Cause.** The first change after a cut read the previous copy, to carry on its list of older ones.
+
+**Fix.** The new copy lists the unreadable one alone, and readers follow the chain. The reclaimer keeps a copy that is first in such a list. A replaced
+attachment is retained if the copy is unreadable. Treating the copy as missing would have let a transient error drop older versions.
+
+**Test.** `RepairVersionsTest.UnreadableCopyStopsNoChangeAndLosesNoVersion`.

@@ -55,3 +55,7 @@ publish without the `chmod` does (`DeferredIntentTest.ChangeOfModeAfterTheSyncKe
 **What remains.** An inode that format 2 created has no flag, so the repair still infers its rename as the second fix did. After an
 upgrade, that takes the loss of both the closed journal and its backup. No repair can decide that case: "sync, chmod" and "sync, rename, chmod" then
 leave images that differ only in a time. [Bug 1741](bug-1741-lock-undoes-rename.md) ended the undoing of a rename whose replaced file has another link.
+
+**Fifth fix: no guess after another change.** If the inode of format 2 shows any change but one of its change time, the repair renames nothing. It reports the file,
+and moves it to `lost+found` (`DeferredIntentToolTest.LostJournalGuessesNoNameForAChangedFileOfFormat2`). A change of the change time alone, as by a link and an unlink,
+still counts as the rename, because every published file looks like that.

@@ -6,6 +6,6 @@
 
 **Cause.** `SnapshotTree::ReadVersion` returned the error of the directory's state.
 
-**Fix.** It substitutes a fixed modification time, and confirms afterwards that the snapshot still exists. `send` prints a notice for that time.
+**Fix.** It substitutes a fixed modification time, and confirms afterwards that the snapshot still exists. [`send` refuses that time](bug-2961-backup-with-unreadable-times.md).
 
 **Test.** `bug_2618_snapshot_below_damaged_times.py`.

@@ -46,7 +46,9 @@ inline constexpr int64_t kIncompleteAccessTime = 219'000'001;
 // A repair has also lost the owner and the mode.
 inline constexpr int64_t kLostInodeAccessTime = 219'000'002;
 
-// The modification time that a snapshot shows for a directory whose times are damaged.
-inline constexpr int64_t kLostModificationTime = 219'000'003;
+// The modification times that a snapshot shows for a directory whose own are damaged. The sector
+// may work again, or a repair has given it up.
+inline constexpr int64_t kUnreadableModificationTime = 219'000'003;
+inline constexpr int64_t kLostModificationTime = 219'000'004;
 
 }  // namespace diskbound::repair_protocol

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/limits.h"
+#include "base/repair_protocol.h"
 #include "format/snapshot_ids.h"
 #include "node/api/projects.h"
 #include "testing/simulator/trace.h"
@@ -23,6 +24,10 @@ struct SnapshotWalk {
     file.mode = attributes.mode;
     if (file.is_nested_project) {
       co_return Status();
+    }
+    // That is how a snapshot reports this error, which a fault must explain.
+    if (attributes.modification_time == repair_protocol::kUnreadableModificationTime) {
+      co_return MakeError(EIO, "the times of {:?} are unreadable", path);
     }
     file.uid = attributes.uid;
     file.link_count = attributes.link_count;

@@ -371,15 +371,18 @@ class ContentsTest(BackupTestCase):
     def test_directory_whose_file_a_repair_has_dropped_is_removed(self):
         os.mkdir(self.source / "a")
         write_file(self.source / "a/file", b"data")
-        (archive,) = self.back_up("1")
+        self.back_up("1")
         self.damage_sector(
             get_inode_sector(self.source / "a/file"), repairs_offline=True
         )
         os.rmdir(self.source / "a")
-        self.create_snapshot("2")
-        self.send("2", "1", exit_code=1)
-        self.assertIn(b"continue with a full backup", self.process.stderr)
-        # A repair of release 0.4.0 dropped the file from the base, so no operation names it.
+        self.back_up("2", "1")
+
+    def test_directory_whose_file_no_operation_names_is_removed(self):
+        """A repair of release 0.4.0 dropped the file from the base too."""
+        os.mkdir(self.source / "a")
+        write_file(self.source / "a/file", b"data")
+        (archive,) = self.back_up("1")
         base_id = read_trailer(archive)["snapshot_id"]
         archive.write_bytes(encode_archive([], b"rmdir 0 ./a\0", base_id=base_id))
         run_command("receive", self.target, archive)

@@ -117,8 +117,10 @@ Task<Result<Inode>> SnapshotTree::ReadVersion(Pass& pass, InodeId id, bool reads
   const std::optional<DirectoryState> stored =
       DecodeBody<DirectoryState>(state_body.value_or(Bytes()));
   pass.has_substituted_times |= !stored;
-  const DirectoryState state =
-      stored.value_or(DirectoryState{.modification_time = repair_protocol::kLostModificationTime});
+  const int64_t substitute = state_body || IsReplacedDirectory(inode)
+                                 ? repair_protocol::kLostModificationTime
+                                 : repair_protocol::kUnreadableModificationTime;
+  const DirectoryState state = stored.value_or(DirectoryState{.modification_time = substitute});
   inode.modification_time = state.modification_time;
   inode.change_time = std::max(inode.change_time, state.change_time);
   co_return inode;

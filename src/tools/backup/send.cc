@@ -138,18 +138,36 @@ class MemberSender {
     return add_step([this] { return output_.EndMember(); });
   }
 
+  // A snapshot marks a directory with damaged attributes by reserved times.
+  Status CheckSubstitutedAttributes(const Member& member) {
+    const auto is_time = [&](timespec time, int64_t nanoseconds) {
+      return member.GetType() == S_IFDIR && time.tv_sec == 0 && time.tv_nsec == nanoseconds;
+    };
+    const struct stat& status = member.attributes.status;
+    const auto get_path = [&] { return QuoteText(snapshot_.GetPath().directory + member.path); };
+    if (is_time(status.st_mtim, repair_protocol::kUnreadableModificationTime)) {
+      return MakeError(EIO,
+                       "cannot read the times of {}; if that lasts, repair the directory and send "
+                       "a new snapshot",
+                       get_path());
+    }
+    if (is_time(status.st_mtim, repair_protocol::kLostModificationTime)) {
+      callbacks_.report_notice(fmt::format("{} has lost its times to damage", get_path()));
+    }
+    if (is_time(status.st_atim, repair_protocol::kLostInodeAccessTime)) {
+      callbacks_.report_notice(
+          fmt::format("{} has lost its owner, mode and attributes to damage", get_path()));
+    }
+    return {};
+  }
+
   Status BeginMember(const LoadedMember& loaded) {
     if (loaded.is_nested_project) {
       callbacks_.report_notice(
           fmt::format("{} is another project; the backup lacks its files",
                       QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
     }
-    if (const timespec time = loaded.member.attributes.status.st_mtim;
-        time.tv_sec == 0 && time.tv_nsec == repair_protocol::kLostModificationTime) {
-      callbacks_.report_notice(
-          fmt::format("the times of {} are damaged; the backup has one in 1970",
-                      QuoteText(snapshot_.GetPath().directory + loaded.member.path)));
-    }
+    RETURN_IF_ERROR(CheckSubstitutedAttributes(loaded.member));
     if (loaded.member.has_lost_writes) {
       callbacks_.report_notice(
           fmt::format("{} may have lost unsynced writes; the backup keeps its mark",

@@ -1,5 +1,6 @@
 #include "tools/fsck/version_writer.h"
 
+#include "base/repair_protocol.h"
 #include "format/rebuild_marks.h"
 #include "tools/fsck/snapshot_check.h"
 #include "tools/fsck/snapshot_reader.h"
@@ -33,7 +34,7 @@ Bytes GetCopiedBody(const Bytes& old_body, const Bytes& new_body) {
     return EncodeBody(GetSnapshotFields(*inode));
   }
   // It differs from the new value, so an incremental backup gets the new attributes.
-  substitute->access_time = 0;
+  substitute->access_time = repair_protocol::kLostInodeAccessTime;
   return S_ISDIR(substitute->mode) ? EncodeBody(*substitute) : Bytes();
 }
 
@@ -74,9 +75,6 @@ Task<Result<BlockNumber>> VersionWriter::WriteRetainedOrphan(Inode orphan, const
 
 Task<Result<VersionTag>> VersionWriter::WriteCopy(RecordCopy copy) {
   const VersionTag tag_without_copy = {.epoch = copy.death_epoch};
-  if (copy.body.empty() && copy.older_copies.empty()) {
-    co_return tag_without_copy;
-  }
   if (!IsCoveredInterval(analysis_, copy.birth_epoch, copy.death_epoch)) {
     co_return copy.older_copies.empty() ? tag_without_copy : copy.older_copies.back();
   }

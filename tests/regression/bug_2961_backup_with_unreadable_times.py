@@ -14,7 +14,7 @@ from snapshot_commands import run_diskbound
 TIME_SECONDS = 1_700_000_000
 
 
-@register_case(wrong_result=r"the received directory's mtime: 0, expected")
+@register_case()
 def check_received_directory_has_its_time(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     project = f"{root}/project"

@@ -13,7 +13,7 @@ from snapshot_commands import run_diskbound
 OWNER_ID = 1000
 
 
-@register_case(wrong_result=r"the received directory's owner and mode: \(0, '0o40700'\), expected")
+@register_case()
 def check_backup_has_the_attributes(cluster):
     lun = LunFile(cluster, size="256M")
     root = cluster.mount_node("node")

@@ -14,6 +14,10 @@ but used the table's value. That value lacked the owner in three cases:
 **Fix.** A damaged slot without a backup cancels the cut unless `IsSlotUnused` holds, as in the search for a key's holders. If the creator has seen a later owner
 than the backup names, it seals that one's journal.
 
-**Remaining.** The third case persists if the slot becomes unreadable within a heartbeat interval of the join whose backup was refused.
+**Second fix.** The third case persisted for a creator that had never read the slot. A node now frees a slot whose backup the device refuses, and joins in
+another. It takes a new incarnation for that, because a refused write may have landed and an incarnation must not own two slots. `RecordSlotUsage` is
+deleted. The checks above remain for the nodes of release 0.4.0, and for a backup that is damaged later.
 
-**Tests.** `UnreadableSlotCutTest` has one for each case. The mutant is `seal_behind_damaged_slot`.
+**Cost.** A mount uses one more incarnation number for each such slot that precedes a usable one, and fails with `EIO` if all free slots are such.
+
+**Tests.** `UnreadableSlotCutTest` has one for each case. The mutants are `seal_behind_damaged_slot` and `slot_needs_backup`.

@@ -27,7 +27,8 @@ holder no readable sector names.
 **Cause.** Those sectors look like those of a holder whose backup was refused, and skipping that holder would leave it stale.
 
 **Fix.** A recall skips the slot if its node has never seen an owner there, and the backup, the request list and the first pool record
-are as `mkfs` wrote them. A node whose backup is refused names itself in the request list before it holds a key.
+are as `mkfs` wrote them. A node of release 0.4.0 whose backup is refused names itself in the request list before it holds a key.
+A later one [takes another slot](bug-2340-cut-skips-unreadable-slot.md), which ends the limit below (`712.node_leaves_slot_whose_backup_is_refused`).
 
 **Limit.** A holder is mistaken for an unused slot only if its slot, its key list and its backup are all lost, it has no trace in its pool
 record, as after joining a full volume, and its request list is untouched. That needs a fourth bad sector, a backup that reverts to zeros (bug 716), or

@@ -1,4 +1,4 @@
-"""A mount in another time namespace takes over the running node of the same name at once.
+"""A mount in another time namespace does not take over the running node of the same name.
 
 The control gives that namespace the host's boot time.
 """
@@ -10,7 +10,7 @@ from framework import CaseSkipped
 from harness import expect_equal, get_outcome, register_case
 
 
-@register_case(wrong_result=r"the second mount's exit code, and the first node's fsync: \(0, 'EIO")
+@register_case()
 def check_name_of_running_node_is_refused(cluster):
     prefix = ["unshare", "--time", "--fork", "--boottime", 0 if cluster.is_control else 1000]
     if cluster.run_command(*prefix, "true").returncode != 0:

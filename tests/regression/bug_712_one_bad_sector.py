@@ -18,6 +18,8 @@ from lun_file import (
     get_inode_sector,
 )
 
+REQUEST_LIST_RECORD_TYPE = 24
+
 
 @register_case("root", "subdirectory")
 def check_damaged_directory_times_fail_no_path(cluster, variant):
@@ -67,13 +69,11 @@ def check_bad_sectors_of_an_unused_slot_fail_no_file(cluster):
 
 
 def expect_holder_is_not_skipped(cluster, is_backup_refused, is_pool_unused):
-    request_list_record_type = 24
     lun = LunFile(cluster)
-    area_sector = lun.find_first_record(request_list_record_type)
+    area_sector = lun.find_first_record(REQUEST_LIST_RECORD_TYPE)
     backup_sector, pool_offset = area_sector + 2, (area_sector + 8) * SECTOR_SIZE
     initial_pool_image = os.pread(lun.descriptor, SECTOR_SIZE, pool_offset)
-    if is_backup_refused:
-        cluster.inject_fault("--initiator", "holder", "--sectors", backup_sector, "--fail")
+    initial_backup_image = os.pread(lun.descriptor, SECTOR_SIZE, backup_sector * SECTOR_SIZE)
     holder = cluster.mount_node("holder")
     write_file(f"{cluster.mount_node('creator')}/file", b"synced")
     cluster.stop_node("creator")
@@ -83,7 +83,11 @@ def expect_holder_is_not_skipped(cluster, is_backup_refused, is_pool_unused):
     if is_pool_unused:
         # As if the holder had joined a full volume.
         os.pwrite(lun.descriptor, initial_pool_image, pool_offset)
-    if not is_backup_refused:
+    if is_backup_refused:
+        # A node of release 0.4.0 then keeps its slot, and changes its request list.
+        os.pwrite(lun.descriptor, initial_backup_image, backup_sector * SECTOR_SIZE)
+        lun.zero_sectors(area_sector)
+    else:
         lun.zero_sectors(backup_sector)
     outcome = get_outcome(os.truncate, f"{cluster.mount_node('writer')}/file", 1)
     cluster.clear_faults()
@@ -99,3 +103,12 @@ def check_holder_without_backup_is_not_skipped(cluster, variant):
 @register_case()
 def check_holder_with_zeroed_backup_and_unused_pool(cluster):
     expect_holder_is_not_skipped(cluster, is_backup_refused=False, is_pool_unused=True)
+
+
+@register_case()
+def check_node_leaves_slot_whose_backup_is_refused(cluster):
+    backup_sector = LunFile(cluster).find_first_record(REQUEST_LIST_RECORD_TYPE) + 2
+    cluster.inject_fault("--initiator", "node", "--sectors", backup_sector, "--fail")
+    write_file(f"{cluster.mount_node('node')}/file", b"synced")
+    slots = [node["slot"] for node in cluster.get_json("status")["nodes"]]
+    expect_equal(slots, [1], "the used slots")

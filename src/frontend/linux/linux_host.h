@@ -13,6 +13,7 @@ class LinuxHost final : public Host {
 
   [[nodiscard]] ProcessIdentity GetIdentity() const override { return identity_; }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& process) const override;
+  [[nodiscard]] std::optional<int64_t> GetBootWallTime() const override;
 
  private:
   ProcessIdentity identity_;

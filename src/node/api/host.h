@@ -12,6 +12,8 @@ class Host {
   [[nodiscard]] virtual ProcessIdentity GetIdentity() const = 0;
   // Whether `process`, which has this host's machine id and boot id, still exists, even if stopped.
   [[nodiscard]] virtual bool IsRunning(const ProcessIdentity& process) const = 0;
+  // When the host has booted, on the clock of Runtime::GetWallTime, if that is known.
+  [[nodiscard]] virtual std::optional<int64_t> GetBootWallTime() const { return std::nullopt; }
 };
 
 }  // namespace diskbound

@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <set>
+
 #include "node/api/host.h"
 #include "node/membership/slot_table.h"
 #include "node/volume/write_channel.h"
@@ -57,7 +59,10 @@ using PrepareSessionFunction = absl::FunctionRef<Task<Status>(SlotIndex)>;
 // kJoinRefused if an offline tool has started meanwhile, and with kUnavailable if another slot has
 // got the same name meanwhile or if only a newer incarnation could take one. Renews the lease
 // until `prepare_session` has returned, so the caller must start its heartbeats without more I/O.
+// If the device refuses a slot's backup, it frees the slot, adds it to `refused_indexes` and fails
+// with kUnavailable. It skips those slots, and forgets them when no other is left.
 Task<Result<AcquiredSlot>> AcquireSlot(WriteChannel& channel, const Slot& owner,
+                                       std::set<SlotIndex>& refused_indexes,
                                        PrepareSessionFunction prepare_session);
 
 }  // namespace diskbound

@@ -6,23 +6,6 @@
 
 namespace diskbound {
 
-Task<Status> RecordSlotUsage(WriteChannel& channel, SlotIndex index, Incarnation owner) {
-  Volume& volume = channel.GetVolume();
-  const RecordAddress address = volume.GetSuperblock().GetRequestListAddress(index);
-  for (bool is_recorded = false; !is_recorded;) {
-    CO_ASSIGN_OR_RETURN(StoredRecord<RequestList> record,
-                        co_await volume.ReadPlainRecord<RequestList>(address));
-    if (record.value.holder != kNoIncarnation) {
-      break;
-    }
-    const RequestList list = {.holder = owner, .generation = volume.GetRuntime().GenerateRandom()};
-    CO_ASSIGN_OR_RETURN(
-        is_recorded,
-        co_await channel.Replace(address, record, list, Priority::kMetadata, LateSwap::kTolerated));
-  }
-  co_return Status();
-}
-
 Task<Result<bool>> IsSlotUnused(Volume& volume, SlotIndex index) {
   const Superblock& superblock = volume.GetSuperblock();
   const std::array initial_bodies = {

@@ -80,6 +80,8 @@ class SessionManager {
   // Ended incarnations of this process that still have a slot, and whose writes all got an answer.
   std::set<Incarnation> drained_incarnations_;
   std::map<Incarnation, int> journal_error_counts_;
+  // For AcquireSlot.
+  std::set<SlotIndex> refused_slot_indexes_;
   WaitQueue session_started_;
   // Held while the node rejoins or leaves.
   Semaphore mutex_;

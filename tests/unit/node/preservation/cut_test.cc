@@ -151,14 +151,19 @@ class UnreadableSlotCutTest : public CutTest {
   [[nodiscard]] SectorNumber GetBackupSector(SlotIndex slot) const {
     return GetSlotBackupAddress(first_.GetSuperblock(), slot).sector;
   }
+  // As a node of release 0.4.0 does if the device refuses the backup.
   void MountWithoutBackup(Filesystem& node, SlotIndex slot) {
+    const Sector image = lun_.GetStore().ReadSector(GetBackupSector(slot));
+    ASSERT_OK(Run(node.Mount()));
+    lun_.GetStore().Write(GetBackupSector(slot), image);
+    world_.RunFor(2 * first_.GetSuperblock().GetHeartbeatInterval());
+  }
+  void RefuseBackupWrites(SlotIndex slot) {
     lun_.SetInterceptor([=, this](const LunCommand& command, CommandPlan& plan) {
       if (command.kind == Command::Kind::kCompareAndWrite) {
         RefuseSector(command, plan, GetBackupSector(slot));
       }
     });
-    ASSERT_OK(Run(node.Mount()));
-    Heal();
   }
   // During its first cut, the creator cannot read `slot`, and `refusal_count` reads of the backup
   // fail. Returns the number of cancelled cuts.
@@ -204,6 +209,34 @@ TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupNamesItsPredecessor) {
   CreateDuringRefusals("s", SlotIndex(0));
   WriteFile("p/file", "new");
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+TEST_P(UnreadableSlotCutTest, NodeKeepsNoSlotWhoseBackupIsRefused) {
+  ASSERT_OK(Run(first_.Unmount()));
+  RefuseBackupWrites(SlotIndex(0));
+  ASSERT_OK(Run(first_.Mount()));
+  // The creator joins later, and never reads that slot.
+  lun_.SetInterceptor([](const LunCommand& command, CommandPlan& plan) {
+    if (command.initiator == "third") {
+      RefuseSector(command, plan, Superblock::GetSlotAddress(SlotIndex(0)).sector);
+    }
+  });
+  ASSERT_OK(Run(third_.Mount()));
+  ASSERT_OK(Run(Projects(third_).CreateSnapshot(root_, project_, {"s"})));
+  Heal();
+  WriteFile("p/file", "new");
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+}
+
+TEST_P(UnreadableSlotCutTest, MountFailsWhileEveryBackupIsRefused) {
+  lun_.SetInterceptor([this](const LunCommand& command, CommandPlan& plan) {
+    for (SlotIndex slot(2); slot.GetValue() < first_.GetSuperblock().slot_count; ++slot) {
+      RefuseSector(command, plan, GetBackupSector(slot));
+    }
+  });
+  EXPECT_EQ(RunForErrno(third_.Mount()), EIO);
+  Heal();
+  EXPECT_THAT(Run(third_.Mount()), Succeeds());
 }
 
 TEST_P(UnreadableSlotCutTest, SlotWithoutABackupCancelsTheCutUnlessItIsUnused) {

@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <csignal>
 
+#include "base/standard_streams.h"
 #include "cli/command.h"
 
 namespace diskbound {
@@ -53,6 +55,13 @@ int RunCommandLine(CLI::App& application, std::vector<std::string> arguments) {
 }  // namespace diskbound
 
 int main(int argc, char** argv) try {
+  diskbound::ReserveStandardStreams();
+  // If the caller has ignored it, the kernel discards the exit codes of children.
+  std::signal(SIGCHLD, SIG_DFL);
+  // The mask is inherited too, and could keep SIGTERM from stopping a node.
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
   spdlog::set_default_logger(spdlog::stderr_color_mt("diskbound"));
   spdlog::cfg::load_env_levels();
   if (sodium_init() < 0) {

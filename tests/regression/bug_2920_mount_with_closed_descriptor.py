@@ -1,4 +1,4 @@
-"""A node that starts with a closed standard descriptor loses its helper, and calls hang for ever.
+"""A node that starts with a closed standard descriptor keeps its helper.
 
 The control redirects the same descriptors to /dev/null.
 """
@@ -37,7 +37,7 @@ def load_after_peer_write(path, peer_path):
         return mapping[:3]
 
 
-@register_case(*REDIRECTIONS, wrong_result=r"the append: 'BLOCKED'")
+@register_case(*REDIRECTIONS)
 def check_append_after_peer_truncation(cluster, variant):
     [peer] = cluster.start_nodes("peer", lease_seconds=LEASE_SECONDS)
     node, process_id = start_mount(cluster, REDIRECTIONS[variant])
@@ -50,7 +50,7 @@ def check_append_after_peer_truncation(cluster, variant):
     expect_equal(client.receive_outcome(TIMEOUT_SECONDS), "ok", "the append")
 
 
-@register_case(wrong_result=r"the peer's write and the load: '(BLOCKED|E[A-Z]+)'")
+@register_case()
 def check_peer_writes_mapped_file(cluster):
     [peer] = cluster.start_nodes("peer", lease_seconds=LEASE_SECONDS)
     node, process_id = start_mount(cluster, "<&-")
@@ -61,7 +61,7 @@ def check_peer_writes_mapped_file(cluster):
     expect_equal(client.receive_outcome(TIMEOUT_SECONDS), b"new", "the peer's write and the load")
 
 
-@register_case(wrong_result=r"the exit code of mount: None")
+@register_case()
 def check_mount_returns(cluster):
     cluster.create_volume(lease_seconds=20)
     node, process_id = start_mount(cluster, "<&- >&-")

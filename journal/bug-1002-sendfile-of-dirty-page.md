@@ -18,3 +18,7 @@ after a pause without a takeover, `msync` gave `ENOTCONN` and the store was lost
 Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host check](host-check.md) warns about the kernels between them.
 That ends this bug, and its case is an ordinary one.
 `make test-sendfile` runs it in a guest, where it passed on 6.12.124. It skips on a kernel without the change.
+
+## After 0.4.0
+
+On a SCSI LUN, [the host check refuses](host-check.md#the-sendfile-defect) a kernel that serves `sendfile` from its page cache.

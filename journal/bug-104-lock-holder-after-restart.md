@@ -17,3 +17,7 @@
   this fix. A mount reads one more file for each other mount of the volume on its host.
 - **Not covered.** A mount under another name while the old node's process exists, another `/dev/shm`, a previous mount by an earlier release, and
   holders that the node may not trace.
+
+## After 0.4.0
+
+The holders that the node may not trace [are refused](host-check.md#what-a-host-that-only-gets-a-warning-refuses) on the disk server too.

@@ -38,3 +38,7 @@ It could not cover a write during a peer's change of the size, or beyond the end
 
 **Fix.** Since 0.4.0, [hidden callers are refused](hidden-callers.md), and the first fix is deleted. `regression.1641` tests the refusal. It costs a node in a container `--pid=host`.
 A node without `CAP_SYS_PTRACE` still has the bug, so `mount` checks for that capability.
+
+## After 0.4.0
+
+The callers that the node may not trace [are refused](host-check.md#what-a-host-that-only-gets-a-warning-refuses) on the disk server too.

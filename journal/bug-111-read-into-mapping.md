@@ -19,3 +19,7 @@ not repeat it.
 
 **Rejected, and left open.** Storing through the address of a queue entry could corrupt memory, since the entry may be
 an old one. The node does not see the pin, which leaves the short interval that bug 947 describes.
+
+## After 0.4.0
+
+The shared mappings of a node without `CAP_SYS_PTRACE` [are refused](host-check.md#what-a-host-that-only-gets-a-warning-refuses) on the disk server too.

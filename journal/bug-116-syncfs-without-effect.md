@@ -39,3 +39,7 @@ that of a periodic writeback to the next call.
 On a SCSI LUN, [the host check](host-check.md) refuses a node that cannot mount as `fuseblk`. The open case needs the disk server or
 `allow_unsupported_host`, and the node then warns. A prototype refused `MAP_SHARED` on such a mount instead. It was not taken, because `numpy.memmap` and
 SQLite's WAL mode would fail in every trial without root.
+
+## After 0.4.0
+
+The shared mappings of a node without a loop device [are refused](host-check.md#what-a-host-that-only-gets-a-warning-refuses) on the disk server too.

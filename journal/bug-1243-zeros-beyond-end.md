@@ -23,3 +23,7 @@ Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host
 `sendfile_beside_append` and `sendfile_beside_several_writers` are ordinary cases that allow no wrong result, and the second now also fails if a workload gets an error.
 `make test-sendfile` runs them in a guest, where they passed on 6.12.124. They skip on a kernel without the change.
 `zeros_are_rare_and_transient` still covers the workaround there.
+
+## After 0.4.0
+
+On a SCSI LUN, [the host check refuses](host-check.md#the-sendfile-defect) a kernel that serves `sendfile` from its page cache.

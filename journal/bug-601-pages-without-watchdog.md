@@ -20,3 +20,6 @@ The cost is that the process ends even if it would not have used the mapping aga
 **Open** in a frozen cgroup, and until the next mount ([L2](kernel-limits.md#l2-mapped-pages-are-stale-while-no-process-of-the-node-runs)). Peers could refuse to change every file that a failed node had mapped, or mounts could refuse `MAP_SHARED`. The first blocks writers after every crash, and the second breaks SQLite's WAL mode and `numpy.memmap`. Both are worse than the bug.
 
 **Test.** `tests/regression/bug_601_pages_without_watchdog.py`. `page_after_takeover.frozen` and `restart_ends_stale_mapper` fail on 0.3.2. `page_after_takeover.killed` is an expected failure.
+
+**Rejected:** moving the watchdog out of the service's cgroup, so that a freeze or a kill of that cgroup spares it. systemd lets no service write outside its own
+cgroup, and a child cgroup is frozen with its parent. The watchdog would also escape the limits and the stop that the administrator has set.

@@ -14,3 +14,7 @@
 
 On a SCSI LUN, [the host check](host-check.md) refuses a node without `CAP_DAC_READ_SEARCH`, which `open_by_handle_at` needs. The zeros remain
 possible on the disk server and with `allow_unsupported_host`, and the node then warns.
+
+## After 0.4.0
+
+The shared mappings of a node without `CAP_DAC_READ_SEARCH` [are refused](host-check.md#what-a-host-that-only-gets-a-warning-refuses) on the disk server too.

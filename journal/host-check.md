@@ -17,20 +17,29 @@ The plan named `CAP_SYS_PTRACE` and `CAP_SYS_ADMIN`. Reading the code added `CAP
 `CAP_SYS_CHROOT` and `CAP_MKNOD`, which the `fuseblk` mount uses. The check of `kernel.yama.ptrace_scope=3` has no test, because that setting
 lasts until a reboot.
 
-## A departure from the plan: the `sendfile` defect only warns
+## The `sendfile` defect
 
-The plan was to refuse such a kernel too. But the test machine's 7.3.0 has the defect, and the testers' scripts for bugs 1505 to 1507, 1509 and five
-others mount a modelled SCSI LUN on it with fixed options. All would have failed before reaching their bug.
+Release 0.4.0 only warned, because the test machine's 7.3.0 has the defect, and test scripts with a modelled SCSI LUN would have needed the override. But a
+warning prevents no wrong answer (bugs 1002 and 1243). Such a kernel is now refused on a SCSI LUN, and `tests/istgt` passes the override.
+The kernel sends a READ only for a descriptor with `O_DIRECT`, which a FUSE server cannot set.
+
+## What a host that only gets a warning refuses
+
+On the disk server, a node without root, a loop device or a capability served everything, and could lose data (bugs 104, 110, 111, 116 and 907).
 
 | option | verdict |
 | --- | --- |
-| Refuse, and add the override to those scripts. | They are independent evidence, and are kept unchanged. |
-| Recognize the model, whose device number is 0:0. | Product code that exists to pass a test. |
-| Make the kernel send a READ. | It does so only for a descriptor with `O_DIRECT`, which a FUSE server cannot set. |
-| Warn. | Chosen. |
+| Refuse the mount. | The demo must run in any sandbox. |
+| Refuse each request of a caller whose system call the node may not read. | With Yama's `ptrace_scope=1`, that is every caller of a node without root. The test can also block, so it cannot run for each request. |
+| **Refuse `MAP_SHARED`, and each open by a process whose descriptors the node may not read.** | Chosen. `allow_unsupported_host` overrides both, and the tests of the code for such callers use it. |
 
-The defect affects only `sendfile` and `splice`, and changes nothing on the volume by itself. But a program that copies with them can get a wrong answer, and a
-warning does not prevent that. To refuse these kernels, pass `severity` instead of `kWarning` in `CheckHost`, and give `tests/istgt` the override.
+After a restart, the list of the previous mount's locks now also stays while a process that the node may not trace can have inherited one.
+
+The cost: without root, SQLite's WAL mode and `numpy.memmap` get `ENODEV`, and each open takes one more read of `/proc` on another thread.
+The tests are `116.shared_mapping_is_refused` and `bug_110_untraceable_caller.py`; all five fail on 0.4.0.
+
+Left open on such a host: a private mapping can show zeros beyond the end of the file (907). A write with `RWF_NOAPPEND` can be appended if Yama hides the
+caller's system call, or if an untraceable process has inherited the descriptor (110).
 
 ## How to detect the defect
 

@@ -118,7 +118,7 @@ void DefineMount(CLI::App& application) {
           "default: on), size_suspension=on|off (whether peers may extend a file that this node "
           "only reads without waiting for it, which makes FIONREAD wrong; default: off), "
           "data_cache=SIZE (memory for file data; default: 128MiB), "
-          "allow_unsupported_host (mount a SCSI LUN although the host check fails)")
+          "allow_unsupported_host (refuse nothing although the host check fails)")
       ->type_name("LIST")
       ->allow_extra_args(false);
   SetAction(command, [arguments] { return Mount(*arguments); });

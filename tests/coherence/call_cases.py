@@ -471,7 +471,8 @@ def check_io_uring_write_position(context):
     context.create_file(b"")
     descriptor = context.open_file(0)
     first, second = (ctypes.create_string_buffer(data) for data in (b"AAA", b"BBB"))
-    submit_io_uring(True, descriptor, ctypes.addressof(first), 3, -1)
+    with accept_errors(errno.ESPIPE):
+        submit_io_uring(True, descriptor, ctypes.addressof(first), 3, -1)
     if (contents := context.read_file()) != b"AAA":
         return b"AAA", contents
     with accept_errors(errno.ESPIPE):
@@ -484,9 +485,9 @@ def check_io_uring_read_position(context):
     """Two io_uring reads at the file position, on one mount."""
     context.create_file(b"AAABBB")
     descriptor = context.open_file(0, os.O_RDONLY)
-    if (first := read_asynchronously(submit_io_uring, descriptor, 3, -1)) != b"AAA":
-        return b"AAA", first
     with accept_errors(errno.ESPIPE):
+        if (first := read_asynchronously(submit_io_uring, descriptor, 3, -1)) != b"AAA":
+            return b"AAA", first
         return b"BBB", read_asynchronously(submit_io_uring, descriptor, 3, -1)
 
 

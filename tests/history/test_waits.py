@@ -27,7 +27,9 @@ from cluster_test_case import (
 
 # Long enough that no test's pause leads to a takeover on a busy machine.
 LONG_LEASE_PERIOD = 60
-HAS_SHARED_MAPPINGS = tuple(map(int, platform.release().split(".")[:2])) >= (6, 6)
+HAS_SHARED_MAPPINGS = (
+    tuple(map(int, platform.release().split(".")[:2])) >= (6, 6) and os.geteuid() == 0
+)
 # Makes one call without Python's repetition after EINTR, once it has read a line.
 CALLER_PROGRAM = """
 import ctypes, os, signal, sys
@@ -173,7 +175,7 @@ class PeerWaitTest(WaitTestCase):
         self.assertEqual((local / "first").read_bytes(), b"unsynced")
         self.assertFalse((local / "moved").exists())
 
-    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
+    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6 and root")
     def test_stores_survive_a_stalled_writer(self):
         writer, local = self.start_nodes(lease_period=2)
         write_file(local / "file", b"old ")
@@ -202,13 +204,13 @@ class PeerWaitTest(WaitTestCase):
         sync_mapping(mapping)
         self.assertEqual(call_with_retries((peer / "file").read_bytes), b"new ")
 
-    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
+    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6 and root")
     def test_repeated_msync_keeps_stores(self):
         self.sync_stores_during_outage(
             os.O_RDWR, lambda mapping: call_with_retries(mapping.flush)
         )
 
-    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6")
+    @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6 and root")
     def test_page_writeback_outlasts_every_timeout(self):
         # Without O_SYNC the node buffers the page, and only the fsync waits for the LUN.
         self.sync_stores_during_outage(os.O_RDWR | os.O_SYNC, mmap.mmap.flush)

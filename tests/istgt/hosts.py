@@ -113,9 +113,14 @@ class Host:
     def fail_path(self, index):
         self.write_file(f"dev/iscsi{index}.is_down", "")
 
-    def run_command(self, name, *arguments, exit_code=0, prefix=()):
-        """Runs a subcommand on the LUN under the command `prefix`. Returns the completed process."""
-        if name == "probe" and os.geteuid() != 0:
+    def run_command(self, name, *arguments, exit_code=0, prefix=(), checks_host=False):
+        """Runs a subcommand on the LUN under the command `prefix`. Returns the completed process.
+
+        The test may lack root, or run on a kernel that the host check refuses.
+        """
+        if name == "mount" and not checks_host:
+            arguments += ("-o", "allow_unsupported_host")
+        if name == "probe" and not checks_host:
             arguments += ("--allow-unsupported-host",)
         process = subprocess.run(
             [*prefix, BINARY, name, self.directory / "device", *arguments],
@@ -137,9 +142,7 @@ class Host:
         log_path.unlink()
         return [tuple(map(int, line.split())) for line in lines]
 
-    def mount_volume(self, options="defaults", prefix=()):
-        if os.geteuid() != 0:
-            options += ",allow_unsupported_host"
+    def mount_volume(self, prefix=()):
         command = [
             *prefix,
             BINARY,
@@ -150,7 +153,7 @@ class Host:
         ]
         with open(self.directory.with_suffix(".log"), "a") as log:
             self.node = subprocess.Popen(
-                [*command, "--node-name", self.name, "-o", options],
+                [*command, "--node-name", self.name, "-o", "allow_unsupported_host"],
                 env=self.environment,
                 stdout=log,
                 stderr=log,

@@ -116,14 +116,25 @@ class IstgtTest(unittest.TestCase):
         ]:
             with self.subTest(remedy):
                 for command in (["probe"], ["mount", host.mount_point]):
-                    process = host.run_command(*command, exit_code=1, prefix=prefix)
+                    process = host.run_command(
+                        *command, exit_code=1, prefix=prefix, checks_host=True
+                    )
                     self.assertIn(remedy, process.stderr)
-                process = host.run_command("probe", "--allow-unsupported-host", prefix=prefix)
+                process = host.run_command("probe", prefix=prefix)
                 self.assertRegex(process.stdout, f"warning .*{remedy}")
         self.assertEqual(self.list_live_nodes(), [])
-        host.mount_volume("allow_unsupported_host", ["setpriv", "--bounding-set", "-sys_ptrace"])
+        host.mount_volume(["setpriv", "--bounding-set", "-sys_ptrace"])
         self.assertEqual(self.list_live_nodes(), [host.name])
         self.assertIn("CAP_SYS_PTRACE", host.directory.with_suffix(".log").read_text())
+
+    @unittest.skipUnless(os.geteuid() == 0, "the host check needs root")
+    def test_kernel_is_refused_if_sendfile_uses_the_page_cache(self):
+        host = self.hosts[1]
+        is_affected = "from its page cache" in host.run_command("probe").stdout
+        host.run_command("probe", exit_code=int(is_affected), checks_host=True)
+        if is_affected:
+            process = host.run_command("mount", host.mount_point, exit_code=1, checks_host=True)
+            self.assertIn("host sendfile", process.stderr)
 
     def test_mkfs_needs_a_flag_without_reservations(self):
         process = self.admin_host.run_command("mkfs", "--force", exit_code=1)

@@ -153,11 +153,11 @@ inline std::string GenerateData(size_t size, uint64_t seed) {
   return data;
 }
 
-// Whether the kernel allows MAP_SHARED on a FUSE file with direct I/O.
+// Whether the kernel allows MAP_SHARED on a FUSE file with direct I/O, and the nodes have root.
 inline bool HasSharedMappings() {
   utsname system{};
   uname(&system);
-  return strverscmp(system.release, "6.6") >= 0;
+  return strverscmp(system.release, "6.6") >= 0 && geteuid() == 0;
 }
 
 // Runs `action(0)` and `action(1)` at the same time.

@@ -1,11 +1,14 @@
 """sync and syncfs committed nothing where the kernel sends no SYNCFS."""
 
 import functools
+import mmap
 import os
 import signal
 
 from harness import expect_equal, read_file, register_case, write_file
 from system_calls import Mapping, libc, raise_on_failure
+from transfer_calls import NO_PTRACE_PREFIX
+from unprivileged_mounts import RESTRICTION_PREFIXES, mount_restricted_node
 
 
 def expect_durable_after_sync(cluster, peer, path, variant, sync_mount):
@@ -64,23 +67,26 @@ def check_stop_with_sync_trigger(cluster, variant):
     expect_equal(read_file(f"{peer}/file"), b"data", "the contents")
 
 
-def check_without_loop_device(cluster, variant):
-    """The mount has the type fuse.diskbound, like one without root."""
-    (peer,) = cluster.start_nodes("peer", lease_seconds=10)
-    script = 'mount --bind /dev/null /dev/loop-control && exec "$@"'
-    writer = cluster.mount_node("writer", prefix=["unshare", "--mount", "sh", "-c", script, "sh"])
-    path = f"/proc/{cluster.node_process_ids['writer']}/root{writer}/file"
-    cluster.inject_fault("--initiator", "writer", "--latency", "50ms")
-    expect_durable_after_sync(cluster, peer, path, variant, call_syncfs)
-
-
 @register_case()
 def check_write_without_loop_device(cluster):
-    check_without_loop_device(cluster, "write")
+    (peer,) = cluster.start_nodes("peer", lease_seconds=10)
+    path = f"{mount_restricted_node(cluster, 'writer', 'loop_device')}/file"
+    cluster.inject_fault("--initiator", "writer", "--latency", "50ms")
+    expect_durable_after_sync(cluster, peer, path, "write", call_syncfs)
 
 
-@register_case(
-    wrong_result=r"the contents after the crash: b'(\.{6}|first )',", is_intermittent=True
-)
-def check_store_without_loop_device(cluster):
-    check_without_loop_device(cluster, "store")
+def load_mapping(descriptor, flags):
+    with mmap.mmap(descriptor, 0, flags) as mapping:
+        return mapping[:]
+
+
+@register_case(*RESTRICTION_PREFIXES)
+def check_shared_mapping_is_refused(cluster, variant):
+    """Also for bugs 111 and 907."""
+    cluster.create_volume(lease_seconds=20)
+    path = f"{mount_restricted_node(cluster, 'node', variant)}/file"
+    client = cluster.start_client(NO_PTRACE_PREFIX if variant == "sys_ptrace" else ())
+    client.run_call(write_file, path, b"data")
+    descriptor = client.run_call(os.open, path, os.O_RDWR)
+    expect_equal(client.get_outcome(load_mapping, descriptor, mmap.MAP_SHARED), "ENODEV", "shared")
+    expect_equal(client.get_outcome(load_mapping, descriptor, mmap.MAP_PRIVATE), b"data", "private")

@@ -31,7 +31,8 @@ def repeat_call(call_name, path):
 
 @register_case("pread", "open")
 def check_untraceable_overwrite(cluster, variant):
-    [node] = cluster.start_nodes("node", prefix=NO_PTRACE_PREFIX, lease_seconds=20)
+    cluster.create_volume(lease_seconds=20)
+    node = cluster.mount_node("node", "allow_unsupported_host", NO_PTRACE_PREFIX)
     path = f"{node}/file"
     write_file(path, b"h" * 64)
     reader = cluster.start_client()

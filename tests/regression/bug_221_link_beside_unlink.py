@@ -53,7 +53,8 @@ def run_link_race(cluster, node):
 def check_link_finds_published_file(cluster, variant):
     prefix = () if variant == "default" else NO_PTRACE_PREFIX
     cluster.create_volume(lease_seconds=20)
-    run_link_race(cluster, cluster.mount_node("node", "read_leases=on", prefix))
+    options = "read_leases=on" + (",allow_unsupported_host" if prefix else "")
+    run_link_race(cluster, cluster.mount_node("node", options, prefix))
 
 
 def occupy_processor():

@@ -5,6 +5,7 @@ import pathlib
 from harness import expect_equal, read_file, register_case, wait_until, write_file
 from lock_calls import revoke_locks
 from system_calls import UNPRIVILEGED_ID
+from transfer_calls import NO_PTRACE_PREFIX
 
 JOB = """(until [ -e ../start ]; do sleep 0.1; done; echo stale >catalog; echo finished) &"""
 
@@ -12,7 +13,7 @@ JOB = """(until [ -e ../start ]; do sleep 0.1; done; echo stale >catalog; echo f
 @register_case()
 def check_inherited_lock(cluster):
     (peer,) = cluster.start_nodes("peer")
-    root = cluster.mount_node("node", prefix=["setpriv", "--bounding-set=-sys_ptrace"])
+    root = cluster.mount_node("node", "allow_unsupported_host", NO_PTRACE_PREFIX)
     write_file(f"{root}/catalog", b"newer")
     for path in (cluster.directory, root, f"{root}/catalog"):
         pathlib.Path(path).chmod(0o777)

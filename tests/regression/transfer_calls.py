@@ -36,8 +36,9 @@ SUBMITTERS = {
 def start_node_and_peer(cluster, variant):
     """Returns both mount points. For "untraceable_caller", the node lacks CAP_SYS_PTRACE."""
     [peer] = cluster.start_nodes("peer", lease_seconds=20)
-    prefix = NO_PTRACE_PREFIX if variant == "untraceable_caller" else ()
-    return cluster.mount_node("node", prefix=prefix), peer
+    if variant == "untraceable_caller":
+        return cluster.mount_node("node", "allow_unsupported_host", NO_PTRACE_PREFIX), peer
+    return cluster.mount_node("node"), peer
 
 
 def map_first_page(path):

@@ -7,6 +7,8 @@
 #include <cstring>
 #include <mutex>
 
+#include "frontend/linux/process_descriptors.h"
+
 namespace diskbound {
 namespace {
 
@@ -64,6 +66,19 @@ bool RefuseIfCallerIsHidden(int fuse_descriptor, const void* request) {
   // Fails only if the request or the connection has been aborted.
   std::ignore = write(fuse_descriptor, &reply, sizeof(reply));
   return true;
+}
+
+Task<Status> CheckCallerIsTraceable(WorkerPool& workers, pid_t thread_id) {
+  if (!(co_await workers.RunFunction(std::bind_front(IsTraceDenied, thread_id))).value_or(false)) {
+    co_return Status();
+  }
+  static std::once_flag warning_flag;
+  std::call_once(warning_flag, [] {
+    spdlog::warn(
+        "refusing to open files for processes that the node may not trace; to serve them, grant it "
+        "CAP_SYS_PTRACE");
+  });
+  co_return MakeError(EACCES);
 }
 
 }  // namespace diskbound

@@ -31,8 +31,9 @@ struct MountOptions {
   // growing files use neither (journal/bug-1901-follower-sizes.md).
   bool suspends_sizes = false;
   size_t data_cache_bytes = kDefaultDataCacheBytes;
-  // Mounts a SCSI LUN although CheckHost fails. Off, because the guarantees then do not hold; turn
-  // it on only for trials and rescues (journal/host-check.md).
+  // Although CheckHost fails, mounts a SCSI LUN and serves all callers and shared mappings. Off,
+  // because the guarantees then do not hold; turn it on only for trials and rescues
+  // (journal/host-check.md).
   bool allows_unsupported_host = false;
   // Options such as "ro" that the kernel enforces. Later ones override earlier ones. Reads never
   // update access times, and programs learn that from the mount table.

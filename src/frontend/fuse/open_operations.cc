@@ -1,6 +1,7 @@
 // FUSE operations that open and close regular files.
 #include <fcntl.h>
 
+#include "frontend/callers/hidden_callers.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_t mode,
                     fuse_file_info file) {
+  if (MountState& mount = request.GetMount(); mount.checks_traceability) {
+    CO_RETURN_IF_ERROR(co_await CheckCallerIsTraceable(mount.workers, request.GetThreadId()));
+  }
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
   const auto create = [&] {
     Filesystem& filesystem = request.GetFilesystem();
@@ -35,6 +39,9 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
     const fuse_file_info empty_file = {.direct_io = 1, .keep_cache = 1, .noflush = 1};
     request.Reply(fuse_reply_open, &empty_file);
     co_return Status();
+  }
+  if (mount.checks_traceability) {
+    CO_RETURN_IF_ERROR(co_await CheckCallerIsTraceable(mount.workers, request.GetThreadId()));
   }
   if (mount.node_ids.IsTemporary(node_id)) {
     // The kernel repeats the path walk, which then gets the file's own node id.

@@ -112,6 +112,8 @@ ProbeCheck MakeHostCheck(std::string name, const Status& status, std::string_vie
 
 }  // namespace
 
+bool HasRequiredCapabilities() { return CheckCapabilities().has_value(); }
+
 bool IsHostCheckEnforced(std::string_view device_location, bool allows_unsupported_host) {
   return !allows_unsupported_host && !IsDiskServerLocation(device_location);
 }
@@ -121,8 +123,7 @@ std::vector<ProbeCheck> CheckHost(bool is_enforced) {
   const ProbeCheck::Severity severity = is_enforced ? kFailed : kWarning;
   return {MakeHostCheck("host capabilities", CheckCapabilities(), "all that a node uses", severity),
           MakeHostCheck("host mount type", CheckMountType(), "fuseblk", severity),
-          // journal/host-check.md explains why this one refuses no host.
-          MakeHostCheck("host sendfile", CheckSplice(), "bypasses the page cache", kWarning)};
+          MakeHostCheck("host sendfile", CheckSplice(), "bypasses the page cache", severity)};
 }
 
 }  // namespace diskbound

@@ -8,6 +8,9 @@
 
 namespace diskbound {
 
+// Whether this process passes the check "host capabilities".
+bool HasRequiredCapabilities();
+
 // Whether a host that fails a check is refused. The disk server holds no real data, and must work
 // in any sandbox.
 bool IsHostCheckEnforced(std::string_view device_location, bool allows_unsupported_host);

@@ -76,10 +76,7 @@ pid_t FindSurvivingThread(pid_t thread_id) {
   if (HasDescriptorTable(thread_id)) {
     return 0;
   }
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", thread_id), error);
-       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    const auto id = static_cast<pid_t>(ParseLeadingNumber(entry->path().filename().native()));
+  for (const pid_t id : ListThreads(thread_id)) {
     if (HasDescriptorTable(id)) {
       return id;
     }
@@ -125,15 +122,23 @@ ProcessIds ReadProcessIds(pid_t thread_id) {
           FindLineValue(status, "NStgid:").ends_with("\t1")};
 }
 
+std::vector<pid_t> ListThreads(pid_t process_id) {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    thread_ids.push_back(static_cast<pid_t>(ParseLeadingNumber(entry->path().filename().native())));
+  }
+  return thread_ids;
+}
+
 std::optional<std::vector<pid_t>> ListChildren(pid_t process_id) {
   if (access("/proc/thread-self/children", F_OK) != 0) {
     return std::nullopt;
   }
   std::vector<pid_t> child_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error);
-       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
-    std::istringstream text(ReadTextFile(entry->path() / "children").value_or(""));
+  for (const pid_t id : ListThreads(process_id)) {
+    std::istringstream text(ReadProcessFile(process_id, fmt::format("task/{}/children", id)));
     child_ids.insert(child_ids.end(), std::istream_iterator<pid_t>(text), {});
   }
   return child_ids;
@@ -151,6 +156,13 @@ std::string ReadCgroupPath(pid_t thread_id) {
 bool HasThread(pid_t process_id, pid_t thread_id) {
   return process_id == thread_id ||
          access(fmt::format("/proc/{}/task/{}", process_id, thread_id).c_str(), F_OK) == 0;
+}
+
+bool IsTraceDenied(pid_t thread_id) {
+  std::error_code error;
+  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/root", thread_id), error);
+  // An exiting thread's files in /proc belong to root.
+  return (error.value() == EACCES || error.value() == EPERM) && HasDescriptorTable(thread_id);
 }
 
 bool HasDescriptorTable(pid_t thread_id) {

@@ -38,6 +38,7 @@ struct ProcessIds {
 };
 // All are 0 if the thread does not exist.
 ProcessIds ReadProcessIds(pid_t thread_id);
+std::vector<pid_t> ListThreads(pid_t process_id);
 // Returns the children of all threads, or nothing if the kernel does not list them.
 std::optional<std::vector<pid_t>> ListChildren(pid_t process_id);
 // Returns the id that the kernel has last given to a process or thread.
@@ -46,6 +47,8 @@ pid_t ReadLastProcessId();
 std::string ReadCgroupPath(pid_t thread_id);
 // `process_id` may be any thread of its process.
 bool HasThread(pid_t process_id, pid_t thread_id);
+// Whether this process may not read the thread's descriptors and mappings. May block.
+bool IsTraceDenied(pid_t thread_id);
 // False once the thread has begun to exit, from when /proc shows no descriptors of it.
 bool HasDescriptorTable(pid_t thread_id);
 // Returns 0 if the thread does not exist.

@@ -138,6 +138,14 @@ bool OrphanInspection::MayBeAdopted(const LockOrigin& origin) const {
          !(ids_.session_id == ids_.process_id && ReadProcessStart(ids_.process_id).has_terminal);
 }
 
+bool OrphanInspection::MayHaveInheritedDescriptor(const LockOrigin& origin) const {
+  // Kernel threads have no session.
+  return ids_.process_id != 0 &&
+         (ids_.session_id == origin.session_id ||
+          (ids_.session_id != 0 && IsInCgroupOf(origin, cgroup_))) &&
+         !HasStartedBefore(origin, ReadProcessStart(ids_.process_id));
+}
+
 bool OrphanInspection::MayDescendFrom(const LockOrigin& origin) const {
   if (ids_.parent_id == 0 || ids_.process_id == getpid()) {
     return false;

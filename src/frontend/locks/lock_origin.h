@@ -50,6 +50,8 @@ class OrphanInspection {
   // Whether the parent may have adopted the process from the holder's descendants. If nothing else
   // excludes that, it blocks while the process is in execve(2).
   [[nodiscard]] bool MayDescendFrom(const LockOrigin& origin) const;
+  // Whether the process, whatever its parent, may have inherited a descriptor from the holder.
+  [[nodiscard]] bool MayHaveInheritedDescriptor(const LockOrigin& origin) const;
 
  private:
   [[nodiscard]] bool MayHaveInheritedFrom(const LockOrigin& origin) const;

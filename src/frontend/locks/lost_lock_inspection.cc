@@ -300,7 +300,20 @@ pid_t PreviousMount::FindHolder(pid_t candidate_id) const {
     return candidate_id;
   }
   const std::map<pid_t, LostLockSet> holders = inspection.FindHolders();
-  return holders.empty() ? 0 : holders.begin()->first;
+  if (!holders.empty()) {
+    return holders.begin()->first;
+  }
+  // Such a process is refused as a caller for as long as the previous mount counts.
+  const auto may_be_untraceable_holder = [&](pid_t process_id) {
+    return IsTraceDenied(process_id) &&
+           std::ranges::any_of(inspection.handles, [&](const InspectedHandle& handle) {
+             return handle.has_lost_lock && handle.users.origin.IsKnown() &&
+                    OrphanInspection(process_id).MayHaveInheritedDescriptor(handle.users.origin);
+           });
+  };
+  const std::vector<pid_t> process_ids = ListProcesses();
+  const auto holder = std::ranges::find_if(process_ids, may_be_untraceable_holder);
+  return holder == process_ids.end() ? 0 : *holder;
 }
 
 std::map<pid_t, LostLockSet> LostLockInspection::FindHolders(

@@ -1,0 +1,43 @@
+"""SIGKILL ends a syncfs that waits for the LUN.
+
+Before Linux 7.3 the caller waits uninterruptibly for the writeback of the loop device. `make
+test-sendfile` runs such kernels. The control calls mkdir.
+"""
+
+import os
+import signal
+import time
+
+from bug_116_syncfs_without_effect import call_syncfs
+from harness import expect_equal, read_file, register_case
+
+
+def get_process_state(process_id):
+    try:
+        return read_file(f"/proc/{process_id}/stat").decode().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "Z"
+
+
+@register_case()
+def check_sigkill_ends_syncfs(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=60)
+    writer, client = cluster.start_client(), cluster.start_client()
+    process_id = client.run_call(os.getpid)
+    directory = client.run_call(os.open, root, os.O_RDONLY)
+    descriptor = writer.run_call(os.open, f"{root}/file", os.O_WRONLY | os.O_CREAT)
+    cluster.inject_fault("--initiator", "node", "--kind", "write", "--stall")
+    writer.run_call(os.write, descriptor, b"data")
+    if cluster.is_control:
+        client.start_call(os.mkdir, f"{root}/new")
+    else:
+        client.start_call(call_syncfs, directory)
+    time.sleep(2)
+    assert get_process_state(process_id) in "DS", "the call does not wait"
+    os.kill(process_id, signal.SIGKILL)
+    deadline = time.monotonic() + 10
+    while get_process_state(process_id) != "Z" and time.monotonic() < deadline:
+        time.sleep(0.1)
+    state = get_process_state(process_id)
+    cluster.clear_faults()
+    expect_equal(state, "Z", "the state 10 s after SIGKILL")

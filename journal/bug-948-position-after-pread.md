@@ -11,3 +11,5 @@
 **Test.** `tests/regression/bug_948_position_after_pread.py`.
 
 **Cost.** An inspection per read at offset 0.
+
+After 0.4.0, [that read is refused again](bug-226-io-uring-position.md#the-first-transfer-is-refused), because it leaves a wrong position. The case now checks that plain reads and reads with an offset succeed.

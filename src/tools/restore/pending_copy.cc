@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <mutex>
 #include <random>
 
 namespace diskbound {
@@ -41,6 +42,18 @@ Result<OwnedDescriptor> OpenTemporaryDirectory(int directory) {
     }
   }
   return current;
+}
+
+// An extended attribute makes the node store an unnamed file in its one list of such files, and the
+// link removes it. Dozens of concurrent changes of that list abort each other until one times out.
+Status LimitConcurrency(bool is_needed, const std::function<Status()>& change) {
+  static std::array<std::mutex, 4> mutexes;
+  static std::atomic<size_t> call_count;
+  if (!is_needed) {
+    return change();
+  }
+  const std::scoped_lock lock(mutexes.at(call_count++ % mutexes.size()));
+  return change();
 }
 
 // Keeps a regular file and a directory with entries, since no restore has created those.
@@ -118,13 +131,16 @@ Status PendingCopy::Create(CopiedAttributes attributes,
   if (type == S_IFREG) {
     RETURN_IF_ERROR(write_data(descriptor_));
   }
-  RETURN_IF_ERROR(ApplyAttributes(descriptor_, current, attributes));
+  is_stored_unnamed_ = type == S_IFREG && !attributes.extended_attributes.empty();
+  RETURN_IF_ERROR(LimitConcurrency(
+      is_stored_unnamed_, [&] { return ApplyAttributes(descriptor_, current, attributes); }));
   return ApplyTimes(descriptor_, attributes.status);
 }
 
 Status PendingCopy::Publish(const std::string& name) {
   if (temporary_name_.empty()) {
-    return AddLink(descriptor_, directory_, name);
+    return LimitConcurrency(is_stored_unnamed_,
+                            [&] { return AddLink(descriptor_, directory_, name); });
   }
   RETURN_IF_ERROR(CheckCall(renameat2(temporary_directory_.Get(), temporary_name_.c_str(),
                                       directory_, name.c_str(), RENAME_NOREPLACE),

@@ -41,6 +41,7 @@ class PendingCopy {
   OwnedDescriptor descriptor_;
   OwnedDescriptor temporary_directory_;
   std::string temporary_name_;
+  bool is_stored_unnamed_ = false;
 };
 
 // Gives `file` a further name. Fails with EEXIST if that exists.

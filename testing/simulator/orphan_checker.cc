@@ -59,7 +59,9 @@ Status OrphanChecker::CheckQueueChange(const VolumeView& after, const RecordImag
     const std::optional<RecordImage> image = after.ReadImage(GetFirstSector(orphan.block));
     const InodeId id = {orphan.block, image ? image->allocation_id : 0};
     const std::optional<Inode> inode = after.ReadRecord<Inode>(id.GetAddress());
-    if (!inode || IsPinned(*inode) || retained.contains(orphan)) {
+    // A spill links a removed tree again.
+    if (!inode || IsPinned(*inode) || retained.contains(orphan) ||
+        (S_ISDIR(inode->mode) && inode->link_count > 0)) {
       continue;
     }
     CountBranch("check.orphan_freed_without_tombstone");

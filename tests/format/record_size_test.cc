@@ -141,6 +141,10 @@ TEST(RecordSizeTest, RemovedTreeFitsAllApprovals) {
              removed.removal.step_count, removed.removal.uid);
   removed.removal.approved_hashes.assign(TreeRemoval::kMaxHashCount, UINT64_MAX);
   EXPECT_GE(CountSpareBytesOfTaggedIntent(linked, removed), 0);
+  Inode spilled = linked;
+  FillFields(0x33, spilled.parent);
+  spilled.stem_hash = spilled.name_hash = 0x333333;
+  EXPECT_GE(CountSpareBytesOfTaggedIntent(removed, spilled), 0);
   removed.removal.cursor.assign(kMaxCursorSize, 1);
   Inode finished = removed;
   finished.removal = {.is_finished = true};

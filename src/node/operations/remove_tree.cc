@@ -1,11 +1,13 @@
 // RemoveTree.
+#include <absl/cleanup/cleanup.h>
+
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/api/filesystem.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
 #include "node/operations/quota_checks.h"
-#include "node/operations/tree_remover.h"
+#include "node/operations/removed_directory_editor.h"
 #include "node/paths/directory_change.h"
 #include "node/removal/removal_policy.h"
 
@@ -62,6 +64,9 @@ Task<Status> DetachEntry(Node& node, Session& session, const Credentials& caller
   CO_ASSIGN_OR_RETURN(const TreeRemoval removal,
                       co_await PlanTreeRemoval(session.GetRunner(), caller, id));
   CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EnableTreeRemovals());
+  RemovedTrees& trees = session.GetRemovedTrees();
+  CO_RETURN_IF_ERROR(co_await trees.ReserveTopDirectory());
+  absl::Cleanup remove_reservation = [&] { trees.RemoveReservations(1); };
   DirectoryChange change(node.directory_keys, session);
   CountBranch("tree_removal.detach_attempted");
   bool is_detached = false;
@@ -88,7 +93,8 @@ Task<Status> DetachEntry(Node& node, Session& session, const Credentials& caller
   CO_RETURN_IF_ERROR(HasErrorCode(status, ENOTEMPTY) ? MakeError(EACCES) : status);
   ++session.GetStatistics().unlink_count;
   if (is_detached) {
-    std::ignore = session.GetRemovedTrees().AddTree(id);
+    trees.AddTopDirectory(id);
+    std::move(remove_reservation).Invoke();
     co_await RecountAfterTreeRemoval(node, session, name.directory);
   }
   co_return Status();

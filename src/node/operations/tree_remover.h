@@ -5,10 +5,6 @@
 
 namespace diskbound {
 
-// Like DropLink, for a directory that keeps its entries. `transaction` must recall its key.
-Task<Status> DetachTree(Session& session, Transaction& transaction, const EntryName& entry,
-                        InodeId id, Inode inode, TreeRemoval removal);
-
 // Handles Session::GetRemovedTrees until the channel is revoked.
 Task<> RunTreeRemover(Node& node, Session& session);
 

@@ -49,6 +49,22 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
   co_return queued;
 }
 
+// Returns how many entries `transaction` removes from the queue of `slot`.
+int64_t CountDequeuedOrphans(const Superblock& superblock, const Transaction& transaction,
+                             SlotIndex slot) {
+  const SectorNumber first_sector = superblock.GetOrphanQueueAddress(slot, 0).sector;
+  int64_t count = 0;
+  transaction.VisitRecords([&](const RecordChange& change) {
+    const SectorNumber sector = change.original->address.sector;
+    if (change.changed && sector >= first_sector &&
+        sector < first_sector + superblock.orphan_record_count) {
+      count += std::ssize(DecodeBody<OrphanQueue>(change.GetOldBody()).value().inodes) -
+               std::ssize(DecodeBody<OrphanQueue>(change.GetNewBody()).value().inodes);
+    }
+  });
+  return count;
+}
+
 // Runs a transaction that appends the orphans which `take_orphans` removes from their owner. If the
 // device refuses it, it is repeated without each of the records that it used in turn.
 Task<Result<std::vector<QueuedOrphan>>> RunAppend(
@@ -180,11 +196,14 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   }
   const Superblock& superblock = runner_.GetVolume().GetSuperblock();
   const size_t capacity = superblock.orphan_record_count * OrphanQueue::kCapacity;
+  // A transaction that shortens the queue never waits for room in it.
+  const int64_t added_count =
+      static_cast<int64_t>(count) - CountDequeuedOrphans(superblock, transaction, slot_);
   for (Backoff backoff(runner_.GetVolume());;) {
-    if (GetCount() - eligible_count_ > capacity / 2) {
+    const bool is_queue_full = added_count > 0 && GetCount() + added_count > capacity;
+    if (is_queue_full || GetCount() - eligible_count_ > capacity / 2) {
       on_backlog_();
     }
-    const bool is_queue_full = GetCount() + count > capacity;
     if (!is_queue_full &&
         GetAllocationLogCount() + reserved_count_ + count <= Journal::kMaxOrphanCount) {
       break;

@@ -16,7 +16,7 @@ Task<Status> AdoptOrphans(TransactionRunner& runner, SlotIndex slot, Incarnation
 class OrphanQueueWriter {
  public:
   // `contents` is what the queue holds. `on_backlog` is called while entries that await a grace
-  // period fill more than half of it.
+  // period fill more than half of it, or a transaction waits for room in it.
   OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot, OrphanQueueContents contents,
                     std::function<void()> on_backlog);
 

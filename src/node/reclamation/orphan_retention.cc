@@ -11,12 +11,15 @@ namespace {
 
 // Moves the orphans of the list with the head at `address` to `queue`, while that has room.
 Task<Status> EmptyRetentionList(TransactionRunner& runner, OrphanQueueWriter& queue,
-                                RecordAddress address) {
+                                const RemovedTrees& trees, RecordAddress address) {
   // The first attempt may use a stale queue record. After that, a peer is emptying this list.
   constexpr int kMaxAttemptCount = 2;
   // Unlinks keep the other half, or in a small queue as much as they need.
   const size_t capacity = runner.GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
-  const size_t max_count = std::max(capacity / 2, std::min(capacity, 2 * OrphanQueue::kCapacity));
+  // Removed trees may be waiting for this list's blocks, so the halves are those of what they
+  // leave.
+  const size_t max_count = std::min(
+      capacity, std::max((capacity + trees.GetQueuedCount()) / 2, 2 * OrphanQueue::kCapacity));
   const auto take_orphans = [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     transaction.SetVersioning(Transaction::Versioning::kNone);
     if (transaction.GetAttempt() >= kMaxAttemptCount) {
@@ -32,7 +35,7 @@ Task<Status> EmptyRetentionList(TransactionRunner& runner, OrphanQueueWriter& qu
 }
 
 Task<> EmptyRetentionLists(TransactionRunner& runner, OrphanQueueWriter& queue,
-                           BlockPointer retention) {
+                           const RemovedTrees& trees, BlockPointer retention) {
   const auto heads =
       co_await runner.GetReader().ReadRange(retention.GetAddress(), kSectorsPerBlock);
   const size_t first_index = runner.GetRuntime().GenerateRandom(kSectorsPerBlock);
@@ -41,7 +44,7 @@ Task<> EmptyRetentionLists(TransactionRunner& runner, OrphanQueueWriter& queue,
     if (DecodeBody<RetentionHead>(head.body).value_or(RetentionHead()).first_block != kNoBlock) {
       CountBranch("snapshot.list_emptied");
       // The next heartbeat repeats a step that has failed.
-      std::ignore = co_await EmptyRetentionList(runner, queue, head.address);
+      std::ignore = co_await EmptyRetentionList(runner, queue, trees, head.address);
     }
   }
 }
@@ -194,7 +197,7 @@ std::vector<QueuedOrphan> CoveredOrphans::TakeDueOrphans() {
 }
 
 Task<> RunRetentionSweeper(TransactionRunner& runner, Membership& membership, Coverage& coverage,
-                           OrphanQueueWriter& queue) {
+                           OrphanQueueWriter& queue, const RemovedTrees& trees) {
   constexpr uint64_t kHeartbeatsPerRefresh = 10;
   for (uint64_t count = 1; co_await membership.WaitForHeartbeat(); ++count) {
     // A node learns of the first snapshot from its cut.
@@ -206,7 +209,7 @@ Task<> RunRetentionSweeper(TransactionRunner& runner, Membership& membership, Co
     if (const CatalogPointer catalog = coverage.GetCatalog()) {
       for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
         if (snapshot.state == SnapshotState::kDeleting) {
-          co_await EmptyRetentionLists(runner, queue, snapshot.retention);
+          co_await EmptyRetentionLists(runner, queue, trees, snapshot.retention);
         }
       }
     }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/membership/membership.h"
-#include "node/reclamation/orphan_queue.h"
+#include "node/reclamation/removed_trees.h"
 #include "node/versions/coverage.h"
 
 namespace diskbound {
@@ -61,6 +61,6 @@ class CoveredOrphans {
 // Keeps the catalog of `coverage` recent, and moves the orphans of deleted snapshots to `queue`,
 // until the channel is revoked.
 Task<> RunRetentionSweeper(TransactionRunner& runner, Membership& membership, Coverage& coverage,
-                           OrphanQueueWriter& queue);
+                           OrphanQueueWriter& queue, const RemovedTrees& trees);
 
 }  // namespace diskbound

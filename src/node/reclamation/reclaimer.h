@@ -95,7 +95,7 @@ class Reclaimer {
   std::function<bool(InodeBlock)> is_open_;
   OwnerlessQueues ownerless_queues_;
   LateBodyGuard late_bodies_{membership_};
-  RemovedTrees removed_trees_{runner_.GetVolume()};
+  RemovedTrees removed_trees_{runner_.GetChannel(), queue_};
   // That of the last eligible batch. It awaits every node that an earlier one still awaits.
   std::optional<GracePeriod> last_grace_period_;
   // An entry of a queue is in at most one of these five lists, so the queues bound them.

@@ -189,6 +189,19 @@ TEST_P(RemoveTreeTest, RemovalWaitsForAnUnreadableSubdirectory) {
   ExpectInodeCount(1);
 }
 
+// Bug 2147.
+TEST_P(RemoveTreeTest, UnreadableSubdirectoryKeepsNoOtherEntry) {
+  CreateTree("t", 100);
+  CreateTree("t/other");
+  const SectorNumber sector = GetId("t/a/b").GetAddress().sector;
+  world_.RunFor(kLeasePeriod);
+  lun_.GetStore().Write(sector, Bytes(kSectorSize));
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  // The root, lost+found, "t/a", and "t/a/b" with its files.
+  EXPECT_EQ(Run(second_.GetSpaceStatistics())->inode_count, 4 + 100);
+}
+
 TEST_P(RemoveTreeTest, SnapshotKeepsAFileThatWasUnreadableDuringTheRemoval) {
   MakeProjects({"p"});
   const Tree tree = CreateTree("p/t");
@@ -254,6 +267,24 @@ TEST_P(RemoveTreeTest, FullVolumeGetsBackWhatNoSnapshotRetains) {
   const Tree tree = CreateTree("t", 100);
   TakeSnapshot("", "s");
   ASSERT_EQ(FillVolume("t/a/b/filler"), ENOSPC);
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  ASSERT_OK(TryWriteFile(first_, "new", std::string(1 << 20, 'x')));
+  EXPECT_EQ(ReadSnapshotTree(".snapshots/s/t"), tree);
+  CheckVolume();
+}
+
+// Bug 2654.
+TEST_P(RemoveTreeTest, LinksThatNeedACopyKeepNoOtherFileOnAFullVolume) {
+  MakeDirectories({"t"});
+  for (int index = 0; index < 100; ++index) {
+    WriteFile(fmt::format("t/{}", index), "data");
+    ASSERT_OK(Run(first_.Link(root_, GetId(fmt::format("t/{}", index)),
+                              GetEntry(fmt::format("t/{}.link", index)))));
+  }
+  TakeSnapshot("", "s");
+  const Tree tree = ReadSnapshotTree(".snapshots/s/t");
+  ASSERT_EQ(FillVolume("t/filler"), ENOSPC);
   ASSERT_EQ(RemoveTree("t"), 0);
   WaitForReclamation();
   ASSERT_OK(TryWriteFile(first_, "new", std::string(1 << 20, 'x')));

@@ -1,0 +1,23 @@
+# Bug 2981: two more orphans of a lost lock's holder overwrite the successor's data
+
+**Found by** an independent model tester. **State:** open. Release 0.4.0 has it too, as part of [bug 2440](bug-2440-orphan-of-lock-holder.md).
+
+**Symptom.** After a takeover, an orphaned worker of the holder overwrites a peer's synced file in these cases:
+
+1. A subreaper runs each job in a process group of its own, and the worker runs under `timeout`, which calls `setpgid`.
+2. The holder has lost a lock on one range of a file, and the worker then locks another range of it. The same worker gets `EIO` while its parent runs.
+
+**Promises.** B5 and K10.
+
+**Cause.**
+
+1. `OrphanInspection::MayBeAdopted` (`frontend/locks/lock_origin.cc`) accepts only the locker's own process group as a sign of an adoption.
+2. `RecordSuccessor` (`frontend/locks/lost_lock_inspection.cc`) takes any intact lock of the file for the lost one's successor, whatever its range, type or family.
+
+**Fix.**
+
+1. Count a child of the locker's ancestor whose group differs from its parent's and is younger than the lock. That also refuses the later jobs of an interactive
+   shell, unless a parent that leads a terminal's session stays exempt.
+2. Exempt an orphan only if its intact lock would conflict with the lost one.
+
+**Test.** `tests/regression/bug_2981_missed_orphans.py`.

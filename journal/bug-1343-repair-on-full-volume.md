@@ -13,3 +13,9 @@
 **Test.** `tests/regression/bug_1343_repair_on_full_volume.py`.
 
 **Cost.** One more walk of the trie, and `ENOSPC` for a repair that would only just have fitted.
+
+**Still open.** `bug_1343_volume_fills_during_repair.py` is an expected failure for that limit. Three fixes were considered, and none was built:
+
+- A reservation belongs to one session, and the rebuild spans many calls. It would also have to cover a copy of each leaf, and of each subdirectory, after every cut.
+- Building the successor's whole trie first leaves those copies too.
+- Moving the entries back after `ENOSPC` races with a second repair, whose exchange assumes that a seal stays.

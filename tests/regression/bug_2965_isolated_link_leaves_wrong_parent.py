@@ -11,7 +11,7 @@ from lun_file import get_inode_sector
 from snapshot_commands import run_diskbound
 
 
-@register_case(wrong_result=r"the result of fsck: \(4, 'wrong_parent: \"/tiles/link\"")
+@register_case()
 def check_remaining_link_has_its_parent(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/tiles")

@@ -502,12 +502,13 @@ Task<Status> CorrectParent(Node& node, Session& session, const Credentials& call
     CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
     CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
                         co_await LocateExistingEntry(node, editor, caller, entry));
-    const NameHash hash(entry.name, node.volume.GetSuperblock().volume_key);
-    if (inode.link_count == 1 &&
-        (HasWrongParent(inode, entry.directory) || HasWrongHashes(inode, hash))) {
-      previous_parent = inode.parent;
-      node.removal_guard.RecordLookup(entry, id, inode);
-      CorrectOnlyEntry(session, entry, inode);
+    const Inode original = inode;
+    CorrectEntryFields(session, id, entry, inode);
+    // A file from an earlier format is right without its entry.
+    if (inode != original &&
+        (original.identifies_entry || HasWrongParent(original, entry.directory))) {
+      previous_parent = original.link_count == 1 ? std::optional(original.parent) : std::nullopt;
+      node.removal_guard.RecordLookup(entry, id, original);
       editor.LockLeaf(position);
       transaction.SetUncharged();
       transaction.Write(id.GetAddress(), inode);

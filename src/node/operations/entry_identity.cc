@@ -16,11 +16,18 @@ void ToggleEntry(const Session& session, const EntryName& entry, Inode& inode) {
 
 }  // namespace
 
-void CorrectOnlyEntry(Session& session, const EntryName& entry, Inode& inode) {
+void CorrectEntryFields(Session& session, InodeId id, const EntryName& entry, Inode& inode) {
+  const bool is_isolated = IsIsolatedName(entry.name, id.block);
+  // The XOR may include the previous name, which is unknown. The file keeps its stored project.
+  if (inode.link_count > 1 && is_isolated) {
+    inode.identifies_entry = false;
+    inode.predates_format3 = true;
+    inode.parent = {};
+    inode.stem_hash = inode.name_hash = 0;
+  }
   if (inode.link_count != 1) {
     return;
   }
-  const bool is_isolated = entry.name.starts_with(kIsolatedNamePrefix);
   if (HasWrongParent(inode, entry.directory) || (is_isolated && inode.parent != entry.directory)) {
     session.GetCoverage().PreserveUnknownMembership(inode);
     if (S_ISDIR(inode.mode) && is_isolated) {
@@ -48,7 +55,7 @@ Task<Status> RecordAddedEntry(Session& session, const EntryName& entry, Inode& i
 
 Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& entry,
                                 Inode& inode) {
-  CorrectOnlyEntry(session, entry, inode);
+  CorrectEntryFields(session, id, entry, inode);
   CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
   if (inode.identifies_entry && inode.link_count > 1) {
     ToggleEntry(session, entry, inode);
@@ -58,7 +65,7 @@ Task<Status> RecordRemovedEntry(Session& session, InodeId id, const EntryName& e
 
 Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& source,
                               const EntryName& target, Inode& inode) {
-  CorrectOnlyEntry(session, source, inode);
+  CorrectEntryFields(session, id, source, inode);
   if (source.directory != target.directory) {
     CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
     // The change of the source's leaf recalls the keys that rely on the mark.

@@ -57,10 +57,6 @@ class RepairSequence : public RepairFixture {
     return path.empty() || path == "/p" || path == "/q";
   }
 
-  bool HasSeveralLinks(const LiveEntry& entry) {
-    return Run(first_.GetAttributes(entry.id))->link_count > 1 && !entry.is_directory;
-  }
-
   // The first element is the directory `top`.
   std::vector<LiveEntry> ListLiveTree(const std::string& top, bool enters_projects) {
     std::vector<LiveEntry> entries = {{top, GetId(top), true}};
@@ -167,10 +163,6 @@ class RepairSequence : public RepairFixture {
     ASSERT_OK(path);
     if (!path->empty()) {
       ASSERT_OK(Run(ChooseNode().RepairEntry(root_, GetEntry(*path))));
-    }
-    if (HasSeveralLinks(*entry)) {
-      // Only `fsck` finds the other entries.
-      RepairOffline();
     }
     WaitForReclamation();
   }

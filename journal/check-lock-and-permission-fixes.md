@@ -11,8 +11,9 @@ An independent model tester read the changes since release 0.4.0 for writes unde
 | Privileged files in snapshots | Bug [2983](bug-2983-device-in-snapshot.md). Files cannot have capabilities. |
 | 12,000 calls of `access` with `W_OK` on and below immutable inodes, by three processes | No wrong result |
 | `chown -R`, `chmod -R` and `setfacl -R` of 400 files, and `ls -l` on both nodes after each | As fast as 0.4.0, in one run on a loaded machine |
+| Mounts with closed standard streams, blocked and ignored signals or the umask 0777, and a second mount of a name across time namespaces | Each worked, or was rightly refused |
 
-The fixes of bugs 226, 2752, 2920 and 2924 and the changes of the host check were only read, in part. Those of 2340 and 2753 were not checked.
+The fixes of bugs 226, 2340 and 2752 and the changes of the host check were only read, in part. That of 2753 was not checked.
 
 ## Leads
 
@@ -21,3 +22,4 @@ The fixes of bugs 226, 2752, 2920 and 2924 and the changes of the host check wer
   The same run took 8 ms without them, so the machine's load explains a part.
 - Through an overlay, `chattr -a` by an owner without capabilities gives `EPERM` after a refused `chattr +a`. On ext4 it succeeds.
 - By reading, `RecordSuccessor` also exempts an orphan that has only inherited an unlocked descriptor of the lock file, if another process of the node has an intact lock of it.
+- By reading, `FindPredecessors` takes a host's own earlier boot for a clone if its wall clock went back across the reboot.

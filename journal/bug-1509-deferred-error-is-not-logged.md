@@ -15,3 +15,14 @@ The node continues. It no longer has the data, the write may have been another h
 **Test.** `ScsiProtocolTest.DeferredErrorNamesItsSector` and `ScsiFilesystemTest.DeferredErrorsAreCountedInStatusAndMetrics`.
 
 **Cost.** No command.
+
+## Open: changes continue after the report
+
+If the lost write was a bitmap's or a pool's, its blocks can be allocated twice (`OpenBugChangesContinueAfterADeferredError`). No option was built.
+
+| option | obstacle |
+| --- | --- |
+| The node that gets the report refuses changes. | The array reports to one host, and every other node uses the same record. |
+| Each node refuses changes while a slot shows a count. | A crash or an unmount of that node ends the refusal without a check, and reclamation continues meanwhile. |
+| A flag in the volume record, which `fsck` clears. | Nodes of 0.4.0 would ignore it. One lost sector of file data, which its checksum detects, would stop the cluster for an offline check. |
+| That flag, only if the sector holds a record. | The best candidate. The fixed sense format names no sector beyond 2 TiB, and the report can follow the second allocation. |

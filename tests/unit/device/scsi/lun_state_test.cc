@@ -204,6 +204,21 @@ TEST_F(ScsiFilesystemTest, DeferredErrorsAreCountedInStatusAndMetrics) {
   EXPECT_THAT(FormatMetrics(status), testing::ContainsRegex("deferred_errors_total[^ ]* 3\n"));
 }
 
+// Bug 1509. The lost write may have been a bitmap's, whose blocks would then be allocated again.
+TEST_F(ScsiFilesystemTest, OpenBugChangesContinueAfterADeferredError) {
+  ScsiNode& node = MountNode(1);
+  bool is_reported = false;
+  node.initiator.host.paths[0].intercept = [&](const Request& request) -> std::optional<Response> {
+    if (!IsTransfer(request) || std::exchange(is_reported, true)) {
+      return std::nullopt;
+    }
+    return Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}};
+  };
+  world.RunFor(2s);
+  ASSERT_TRUE(is_reported);
+  EXPECT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+}
+
 TEST_F(ScsiFilesystemTest, AddedDesignatorStopsNoPath) {
   ScsiNode& node = MountNode();
   for (const uint8_t type : {0x02, 0x03}) {

@@ -4,7 +4,7 @@
 
 **Cause.** The kernel checks those calls without a request, and only a file's new owner was pushed; see [bug 904](bug-904-descriptor-after-peer-chown.md).
 
-**Fix.** A new group is pushed too.
+**Fix.** A new group and a directory's sticky bit are pushed too.
 
 **Test.** `bug_2504_*`.
 

@@ -7,6 +7,6 @@
 **Fix.** A change of an ACL, or of the mode of an inode that has one, is pushed like a new owner. Invalidating the inode at each query was the other proposal. That makes
 the kernel discard concurrent replies, on which the file's size depends.
 
-**Test.** `bug_2505_*` and `bug_2558_*`.
+**Test.** `bug_2558_*`.
 
-**Cost.** One read per such change, and a wait for each peer that has the file open.
+**Cost.** One read per such change, and a wait for each peer that has the inode open. An open directory needs the key of bug 904.

@@ -16,5 +16,19 @@ then calls `statx`. A recall of the size key would also drop pages.
 **A wrong first version** answered that `statx` like any other, so it waited for the file's writer, which was inside its
 `chown`. Concurrent calls then took 10 to 20 s. It is now answered like a permission check.
 
-**Still open,** with expected failures, for directories and for a descriptor from the write-only `open` that created the
-file. Neither has a key that lasts as long as the descriptor.
+**Directories and write-only creations** stayed open in 0.4.0, because neither had a key that lasted as long as the descriptor. Every file handle now has the
+size key, and an OPENDIR stores the open key. It waits for that write for at most 1 s, so that listings work while the LUN stalls writes. It then reads the inode
+in the background, for a change that overlapped the `open`. Such a change can be missed for that one round trip.
+
+| alternative, not built | why not |
+| --- | --- |
+| Push to the holders of the path key. | It is free, but a directory gets that key only about 2 s after its `open`. |
+| One key per node for all open directories. | Every `chown` of a directory would wait for every node that lists anything. |
+
+One run each, for 241 directories with 2 ms of latency, on a busy host:
+
+| command | seconds | reads | writes |
+| --- | --- | --- | --- |
+| first `find` | 5.4, then 5.8 | 4,725, then 4,969 | 21, then 262 |
+| second `find` | 3.7, then 4.2 | 3,478, then 3,719 | 29, then 269 |
+| `scan` | 0.37, then 0.24 | 1,951, then 2,184 | 1, then 235 |

@@ -49,7 +49,8 @@ def check_rename_of_mapped_file(cluster):
     client = cluster.start_client()
     cluster.inject_fault("--kind", "write", "--stall", "--skip", 5)
     client.start_call(fill_mapping, f"{node}/file")
-    wait_until(lambda: os.listdir(node), "the file exists")
+    # A listing would write its key, and so move the stall to another write.
+    wait_until(lambda: os.access(f"{node}/file", os.F_OK), "the file exists")
     assert client.receive_outcome(5) in ("ok", "BLOCKED")
     expect_timeout(os.rename, f"{node}/file", f"{node}/renamed")
 

@@ -34,7 +34,7 @@ def check_chown_beside_paused_reader(cluster):
     expect_equal(get_outcome(os.chown, f"{peer}/file", USER_ID, 0), "ok", "chown")
 
 
-@register_case(wrong_result="fchmod by the owner: 'EPERM',")
+@register_case()
 def check_new_owner_of_directory(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     os.mkdir(f"{peer}/directory")

@@ -73,8 +73,41 @@ bool KernelPermissions::IsLatestAcl(uint64_t node_id, uint64_t checksum) const {
          entries_[node_id].values.acl_checksum == static_cast<uint32_t>(checksum);
 }
 
+Task<> KernelPermissions::WatchDirectory(pid_t thread_id, KernelInode inode, uint64_t handle) {
+  // A listing must work while the LUN refuses writes.
+  constexpr Duration kMaxKeyWait = std::chrono::seconds(1);
+  if (HasThread(helper_.GetProcessId(), thread_id)) {
+    co_return;
+  }
+  open_directories_[{inode.id, handle}] = {inode.node_id};
+  const auto has_ended = std::make_shared<Event>(runtime_);
+  runtime_.Spawn(AcquireKey(inode, handle, has_ended));
+  co_await has_ended->WaitFor(kMaxKeyWait);
+}
+
+Task<> KernelPermissions::AcquireKey(KernelInode inode, uint64_t handle,
+                                     std::shared_ptr<Event> has_ended) {
+  const PathKey key = (co_await filesystem_.AcquireOpenKey(inode.id)).value_or(nullptr);
+  has_ended->Set();
+  // A change between the kernel's permission check and the key has pushed nothing.
+  const Result<Attributes> attributes = co_await filesystem_.GetPermissions(inode.id);
+  if (const auto found = open_directories_.find({inode.id, handle});
+      found != open_directories_.end()) {
+    found->second.key = key;
+    if (attributes) {
+      co_await PrepareReply(RequestType::kAttributeQuery, INT_MAX, inode.node_id, *attributes);
+    }
+  }
+}
+
 Task<Status> KernelPermissions::ServeRecall(InodeId id) {
-  if (const uint64_t node_id = node_ids_.FindNodeId({id}); node_id != 0) {
+  std::set<uint64_t> node_ids = {node_ids_.FindNodeId({id})};
+  for (auto entry = open_directories_.lower_bound({id, 0});
+       entry != open_directories_.end() && entry->first.first == id; ++entry) {
+    node_ids.insert(entry->second.node_id);
+  }
+  node_ids.erase(0);
+  for (const uint64_t node_id : node_ids) {
     co_await Refresh({id, node_id});
   }
   co_return Status();

@@ -32,8 +32,12 @@ Task<Status> OpenDirectory(Request& request, fuse_ino_t node_id, fuse_file_info 
   CO_RETURN_IF_ERROR(co_await mount.directory_paths.PrepareOpen(request.GetThreadId(), node_id));
   CO_RETURN_IF_ERROR(co_await CheckNotLockedElsewhere(mount, node_id));
   const fuse_file_info file{.fh = mount.directory_streams.OpenStream()};
+  co_await mount.permissions.WatchDirectory(request.GetThreadId(), request.GetKernelInode(node_id),
+                                            file.fh);
   if (request.Reply(fuse_reply_open, &file)) {
     mount.directory_paths.RecordOpen(node_id);
+  } else {
+    mount.permissions.ReleaseDirectory(request.GetInode(node_id), file.fh);
   }
   co_return Status();
 }
@@ -75,6 +79,7 @@ Task<Status> ReadDirectory(Request& request, fuse_ino_t node_id, size_t size, of
 
 Task<Status> ReleaseDirectory(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.GetMount().directory_paths.RecordRelease(node_id);
+  request.GetMount().permissions.ReleaseDirectory(request.GetInode(node_id), file.fh);
   request.GetMount().directory_streams.ResetStream(file.fh);
   request.GetMount().admin_results.erase(file.fh);
   co_return Status();

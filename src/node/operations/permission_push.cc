@@ -4,15 +4,24 @@
 
 #include "node/api/filesystem.h"
 #include "node/keys/recall.h"
+#include "node/operations/call.h"
 
 namespace diskbound {
+namespace {
+
+Task<Result<PathKey>> StoreOpenKey(Node& node, Session& session, InodeId id) {
+  co_return co_await node.keys.Acquire(session, {id, KeyKind::kOpen});
+}
+
+}  // namespace
 
 bool NeedsPermissionPush(const Permissions& previous, const Permissions& next,
                          bool changes_acl_entries) {
   const bool has_acl = previous.access_control_list.block != kNoBlock;
-  return S_ISREG(next.mode) &&
+  const uint32_t used_bits = (has_acl ? ACCESSPERMS : 0) | (S_ISDIR(next.mode) ? S_ISVTX : 0);
+  return (S_ISREG(next.mode) || S_ISDIR(next.mode)) &&
          (previous.uid != next.uid || previous.gid != next.gid || changes_acl_entries ||
-          (has_acl && ((previous.mode ^ next.mode) & ACCESSPERMS) != 0));
+          ((previous.mode ^ next.mode) & used_bits) != 0);
 }
 
 Task<> PushPermissions(Node& node, Session& session, InodeId id) {
@@ -30,6 +39,10 @@ Task<> PushPermissions(Node& node, Session& session, InodeId id) {
   call.is_pushing_result = true;
   std::ignore = co_await RecallHolders(session, key, std::move(holders));
   call.is_pushing_result = false;
+}
+
+Task<Result<PathKey>> Filesystem::AcquireOpenKey(InodeId directory) {
+  return RunCall<StoreOpenKey>(*node_, CallType::kQuery, directory);
 }
 
 void Filesystem::SetOwnerHandler(std::function<Task<Status>(InodeId)> handler) {

@@ -6,8 +6,9 @@
 
 namespace diskbound {
 
-// A kernel checks fchmod(2) and fchown(2) against its cached owner and group, and answers
-// fgetxattr(2) from its cached ACL, which includes the mode.
+// A kernel checks fchmod(2) and fchown(2) against its cached owner and group, and fsetxattr(2)
+// against a directory's sticky bit. It answers fgetxattr(2) from its cached ACL, which includes the
+// mode.
 bool NeedsPermissionPush(const Permissions& previous, const Permissions& next,
                          bool changes_acl_entries = false);
 

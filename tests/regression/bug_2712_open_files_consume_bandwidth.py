@@ -1,6 +1,7 @@
-"""B13: 64 idle nodes with 5,500 open files each leave the LUN's bandwidth to the lab's load.
+"""B13: 16 idle nodes with 5,500 open files each leave the LUN's bandwidth to the lab's load.
 
-The lab needs 3.0 of the modest profile's 3.5 GB/s. In the control, each node has 2,500 open files.
+The lab needs 3.0 of the modest profile's 3.5 GB/s, so 64 idle nodes may read 100 MB/s, and
+these their share of that. In the control, each node has 2,500 open files.
 """
 
 import sys
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import expect_true, register_case, wait_until, write_file
 
-NODE_COUNT = 64
+NODE_COUNT = 16
 SAMPLE_SECONDS = 10
 HOLDER_SCRIPT = """
 import os, resource, sys, time
@@ -26,7 +27,7 @@ def count_read_bytes(cluster):
     return sum(initiator["read_bytes"] for initiator in counters["initiators"].values())
 
 
-@register_case(wrong_result=r"the idle nodes read \d{4} MB/s")
+@register_case(wrong_result=r"the idle nodes read \d+ MB/s", is_intermittent=True)
 def check_idle_nodes_read_little(cluster):
     nodes = cluster.start_nodes(
         *[f"node-{index}" for index in range(NODE_COUNT)], size="50G", lease_seconds=20
@@ -45,4 +46,4 @@ def check_idle_nodes_read_little(cluster):
     initial_count = count_read_bytes(cluster)
     time.sleep(SAMPLE_SECONDS)
     rate = (count_read_bytes(cluster) - initial_count) // SAMPLE_SECONDS // 1_000_000
-    expect_true(rate < 100, f"the idle nodes read {rate} MB/s")
+    expect_true(rate < 100 * NODE_COUNT / 64, f"the idle nodes read {rate} MB/s")

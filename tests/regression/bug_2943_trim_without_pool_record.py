@@ -35,8 +35,8 @@ def check_trim_ends_on_idle_node(cluster):
         os.write(temporary, bytes(TEMPORARY_SIZE))
         os.close(temporary)
 
-    result = cluster.run_command("timeout", 60, cluster.binary, "trim", mount)
-    expect_equal(result.returncode, 0, "the exit code of trim after 60 s")
+    result = cluster.run_command("timeout", 15, cluster.binary, "trim", mount)
+    expect_equal(result.returncode, 0, "the exit code of trim after 15 s")
 
 
 def wait_for_reclamation(cluster):

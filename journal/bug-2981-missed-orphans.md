@@ -1,6 +1,6 @@
 # Bug 2981: two more orphans of a lost lock's holder overwrite the successor's data
 
-**Found by** an independent model tester. **State:** open. Release 0.4.0 has it too, as part of [bug 2440](bug-2440-orphan-of-lock-holder.md).
+**Found by** an independent model tester. Release 0.4.0 has it too, as part of [bug 2440](bug-2440-orphan-of-lock-holder.md).
 
 **Symptom.** After a takeover, an orphaned worker of the holder overwrites a peer's synced file in these cases:
 
@@ -16,8 +16,9 @@
 
 **Fix.**
 
-1. Count a child of the locker's ancestor whose group differs from its parent's and is younger than the lock. That also refuses the later jobs of an interactive
-   shell, unless a parent that leads a terminal's session stays exempt.
-2. Exempt an orphan only if its intact lock would conflict with the lost one.
+1. If an ancestor shares its process group with neither the locker nor a child, it may have adopted that child. One with a terminal is taken for an interactive shell.
+2. An orphan is exempt only if its last lock conflicts with the last one of the lost handle. The list in `/dev/shm` stores that too.
+
+**Cost.** A runner without a terminal that gives each job a process group has its later jobs refused until the lost lock is closed. So is a daemon that only shares a lost shared lock.
 
 **Test.** `tests/regression/bug_2981_missed_orphans.py`.

@@ -1,6 +1,6 @@
 # Bug 2982: after a restart, a daemon that has taken the lost lock again gets `EIO`
 
-**Found by** an independent model tester. **State:** open. Release 0.4.0 does not have it.
+**Found by** an independent model tester. Release 0.4.0 does not have it.
 
 **Symptom.** A node is killed and mounted again, while a process keeps a locked file of the old mount open. A new daemon in that process's cgroup takes the same lock
 on the new mount. Its changes give `EIO` until the old descriptor is closed. After a takeover without a restart, it works.
@@ -10,6 +10,6 @@ on the new mount. Its changes give `EIO` until the old descriptor is closed. Aft
 **Cause.** `LostLockInspection::FindLostLocks` (`frontend/locks/lost_lock_inspection.cc`) inspects each previous mount separately, with only its device and its handles.
 That inspection sees no descriptor of the new mount, so `RecordSuccessor` never runs.
 
-**Fix.** Give the inspection of a previous mount the inode numbers of the process's intact locks on the current one. [Bug 2981](bug-2981-missed-orphans.md) narrows that rule.
+**Fix.** The inspection of a previous mount refers to that of the current one, which lists its handles of those files. `IsSuccessor` serves both.
 
 **Test.** `tests/regression/bug_2982_successor_daemon_after_restart.py`.

@@ -26,18 +26,19 @@ Only the last was built.
 - The session and the cgroup of a parent reveal most subreapers. One that shares both with its jobs and the node does not, so the node forks twice at its start, and
   asks the orphan for its parent.
 - The start time is read last, because that read waits for an `execve`, which can wait for the inspected writeback.
-- The next holder's daemon is an orphan of the right age too (bug 1324), so an intact lock of the same file exempts it.
+- The next holder's daemon is an orphan of the right age too (bug 1324), so an intact lock that conflicts with the lost one exempts it.
 
 ## What is left
 
 - A subreaper that shares its jobs' session, process group and cgroup, and is not the node's, looks like any job runner. Its orphans are not refused.
+- Nor are those of a subreaper with a terminal, if they have a new process group in its session. It looks like an interactive shell.
 - Nor is a worker that has left both the holder's session and its cgroup, as a service that it has asked systemd to start.
 - Until the lost lock is closed, unrelated processes that meet the conditions get `EIO`: a later daemon from the same login, a later child of a container's
-  process 1, or a job that the holder's runner starts in a new session without a new cgroup.
+  process 1, or a job that the holder's runner starts in a new session or process group without a new cgroup.
 
 ## Cost
 
-No command. The first lock request of a handle reads `/proc` on another thread, at most once in 200 ms for each thread. An entry in `/dev/shm` has 120 bytes instead of 24.
+No command. The first lock request of a handle reads `/proc` on another thread, at most once in 200 ms for each thread. An entry in `/dev/shm` has 144 bytes instead of 24.
 
 | medians of 300, three alternating runs on a loaded machine, disk server | 0.4.0 | now |
 | --- | --- | --- |

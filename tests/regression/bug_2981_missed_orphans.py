@@ -5,7 +5,6 @@ import sys
 import bug_2440_orphan_of_lock_holder as orphans
 from harness import register_case, write_file
 
-STALE_CONTENTS = "the successor's file: b'stale'"
 # The holder locks byte 0, and its worker later locks byte 1.
 RANGE_HOLDER_SCRIPT = """
 import fcntl, os, subprocess, sys, time
@@ -21,15 +20,15 @@ RANGE_LOCK_STATEMENT = """try:
 """
 
 
-@register_case(wrong_result=STALE_CONTENTS)
+@register_case()
 def check_orphan_with_own_process_group(cluster):
-    """timeout(1) calls setpgid(2), unless it has --foreground."""
+    """timeout(1) calls setpgid(2), unless it has --foreground. The subreaper has no terminal."""
     command = "timeout --foreground 300" if cluster.is_control else "timeout 300"
     job = orphans.format_locked_job(f"({command} {orphans.WORKER} &)")
-    orphans.expect_refused_worker(cluster, f"{orphans.SUBREAPER} group {job}")
+    orphans.expect_refused_worker(cluster, f"setsid --wait {orphans.SUBREAPER} group {job}")
 
 
-@register_case(wrong_result=STALE_CONTENTS)
+@register_case()
 def check_orphan_with_lock_of_other_range(cluster):
     """In the control, the worker's parent does not exit."""
     orphans.start_nodes(cluster)

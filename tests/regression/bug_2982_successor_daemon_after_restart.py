@@ -22,7 +22,7 @@ os.rename("outcome.new", "outcome")
 """
 
 
-@register_case(wrong_result="the successor's write: b'EIO'")
+@register_case()
 def check_successor_daemon_writes_after_restart(cluster):
     """In the control, the node is taken over instead."""
     node, _ = cluster.start_nodes("node", "peer")

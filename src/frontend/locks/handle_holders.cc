@@ -180,10 +180,21 @@ Status HandleHolders::UpdateRegistry(InodeId file, FileHandle handle) {
       ReplaceThreadByProcess(users.locker);
     }
     RETURN_IF_ERROR(registry_->SetEntry(
-        key.second, {file.block.GetValue(), users.opener, users.locker, has_lock ? 1U : 0U,
-                     IsAmbiguous(users, /*has_failed=*/true) ? 1U : 0U, users.origin}));
+        key.second,
+        {file.block.GetValue(), users.opener, users.locker, has_lock ? 1U : 0U,
+         IsAmbiguous(users, /*has_failed=*/true) ? 1U : 0U, users.origin, users.last_lock}));
   }
   return {};
+}
+
+void HandleHolders::RecordLockChange(InodeId file, const FileLock& lock) {
+  const GrantedLock change = {lock.range.first_offset, lock.range.last_offset,
+                              static_cast<uint32_t>(lock.range.kind),
+                              static_cast<uint32_t>(lock.range.mode)};
+  GrantedLock& last_lock = users_.at({file, lock.handle}).last_lock;
+  if (lock.range.mode != LockMode::kUnlocked || change.Overlaps(last_lock)) {
+    last_lock = change;
+  }
 }
 
 void HandleHolders::RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock) {
@@ -251,6 +262,15 @@ LostLockInspection HandleHolders::MakeInspection() const {
   for (const FileHandle handle : ListLostLocks()) {
     if (handle != kPreviousMountHandle) {
       files.insert(lost_locks.at(handle));
+    }
+  }
+  for (const PreviousMount& mount : previous_mounts_) {
+    for (const InspectedHandle& handle : mount.handles) {
+      const InodeId first_id = {.block = BlockNumber(handle.inode_number)};
+      if (const auto entry = users_.lower_bound({first_id, 0});
+          entry != users_.end() && entry->first.first.block == first_id.block) {
+        files.insert(entry->first.first);
+      }
     }
   }
   LostLockInspection inspection = {.device = device_, .previous_mounts = previous_mounts_};

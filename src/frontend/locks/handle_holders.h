@@ -51,6 +51,8 @@ class HandleHolders {
   Task<> RecordLockRequest(InodeId file, FileHandle handle, pid_t thread_id);
   // Records whether the process of `handle` may believe that it has an fcntl lock.
   void RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock);
+  // Follows each successful lock request or unlock.
+  void RecordLockChange(InodeId file, const FileLock& lock);
   // Follows each change of the locks of `handle`. After an error, it must not gain a lock.
   Status UpdateRegistry(InodeId file, FileHandle handle);
   Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);

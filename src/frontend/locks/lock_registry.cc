@@ -60,7 +60,10 @@ std::vector<InspectedHandle> ReadHandlesOfLockedFiles(const std::filesystem::pat
     std::memcpy(&entry, &contents[offset], entry_size);
     handles.push_back({entry.inode_number,
                        entry.has_lock != 0,
-                       {.opener = entry.opener, .locker = entry.locker, .origin = entry.origin},
+                       {.opener = entry.opener,
+                        .locker = entry.locker,
+                        .origin = entry.origin,
+                        .last_lock = entry.last_lock},
                        kPreviousMountHandle,
                        entry.is_ambiguous != 0});
     if (entry.has_lock != 0) {

@@ -25,6 +25,7 @@ class LockRegistry {
     uint32_t is_ambiguous = 0;
     // Release 0.4.0 stored only the fields above, in a file whose name has no LUN id.
     LockOrigin origin{};
+    GrantedLock last_lock{};
   };
 
   // `device` is the mount's, as FindMountDevice returns it. `lun_id` is from BlockDevice::GetLunId.

@@ -102,6 +102,8 @@ class AncestryInspection {
         orphan_locks_.insert(&handle);
       }
     }
+    std::erase_if(orphan_locks_,
+                  [&](const InspectedHandle* lock) { return IsSuccessor(process_id, *lock); });
   }
 
   // Whether each descriptor that the opener of `lock` has of its file belongs to that handle. The
@@ -134,10 +136,36 @@ class AncestryInspection {
     return originals && !originals->empty() && std::ranges::all_of(*originals, is_different);
   }
 
-  // An orphan with a later lock of the file acts for that one.
-  void RecordSuccessor(uint64_t inode_number) {
-    std::erase_if(orphan_locks_,
-                  [&](const InspectedHandle* lock) { return lock->inode_number == inode_number; });
+  // Whether the process has an intact lock that conflicts with `lost_lock`. No worker of that
+  // lock's holder could have taken it while that was intact.
+  [[nodiscard]] bool IsSuccessor(pid_t process_id, const InspectedHandle& lost_lock) const {
+    const LostLockInspection& mount =
+        inspection_.current_mount != nullptr ? *inspection_.current_mount : inspection_;
+    bool is_user = false;
+    bool has_conflict = false;
+    bool has_other_lock = false;
+    for (const InspectedHandle& handle : mount.handles) {
+      if (handle.inode_number != lost_lock.inode_number || handle.has_lost_lock) {
+        continue;
+      }
+      const bool has_lock = handle.users.lock_gain_number != 0;
+      const bool is_conflicting =
+          has_lock && handle.users.last_lock.ConflictsWith(lost_lock.users.last_lock);
+      if (IsUser(process_id, handle)) {
+        if (is_conflicting) {
+          return true;
+        }
+        is_user = true;
+      }
+      has_conflict |= is_conflicting;
+      has_other_lock |= has_lock && !is_conflicting;
+    }
+    // An inherited descriptor may belong to any of the locks.
+    if (is_user || !has_conflict || has_other_lock) {
+      return false;
+    }
+    const auto descriptors = ListDescriptors(process_id, mount.device, {lost_lock.inode_number});
+    return descriptors && !descriptors->empty();
   }
 
   void InspectDescriptors(pid_t process_id, const std::vector<ProcessDescriptor>& descriptors) {
@@ -180,16 +208,10 @@ class AncestryInspection {
               return is_same_file(handle) && !handle.has_lost_lock &&
                      handle.users.lock_gain_number != 0;
             });
-        const bool may_be_lost = AddLostLocks([&](const InspectedHandle& handle) {
+        AddLostLocks([&](const InspectedHandle& handle) {
           return is_same_file(handle) && !(has_intact_lock && DiffersFromLock(descriptor, handle));
         });
-        if (has_intact_lock && !may_be_lost) {
-          RecordSuccessor(descriptor.inode_number);
-        }
       } else {
-        if (intact_handle->users.lock_gain_number != 0) {
-          RecordSuccessor(descriptor.inode_number);
-        }
         matched_handles.insert(&*intact_handle);
         intact_descriptors_.push_back(descriptor);
       }
@@ -207,9 +229,14 @@ class AncestryInspection {
       std::make_shared<std::map<uint64_t, bool>>();
 };
 
-LostLockInspection MakePreviousMountInspection(const PreviousMount& mount, bool counts_orphans) {
+LostLockInspection MakePreviousMountInspection(const PreviousMount& mount,
+                                               const LostLockInspection& current_mount) {
   return access(mount.registry_path.c_str(), F_OK) == 0
-             ? LostLockInspection{mount.device, mount.handles, {}, counts_orphans}
+             ? LostLockInspection{mount.device,
+                                  mount.handles,
+                                  {},
+                                  current_mount.counts_orphans,
+                                  &current_mount}
              : LostLockInspection();
 }
 
@@ -217,7 +244,7 @@ LostLockInspection MakePreviousMountInspection(const PreviousMount& mount, bool 
 std::vector<LostLockInspection> ListMountInspections(const LostLockInspection& inspection) {
   std::vector<LostLockInspection> inspections = {inspection};
   for (const PreviousMount& mount : inspection.previous_mounts) {
-    inspections.push_back(MakePreviousMountInspection(mount, inspection.counts_orphans));
+    inspections.push_back(MakePreviousMountInspection(mount, inspection));
   }
   return inspections;
 }
@@ -251,7 +278,7 @@ LostLockSet LostLockInspection::FindLostLocks(pid_t thread_id,
   }
   for (const PreviousMount& mount : previous_mounts) {
     lost_locks.merge(
-        MakePreviousMountInspection(mount, counts_orphans).FindLostLocks(thread_id, related_ids));
+        MakePreviousMountInspection(mount, *this).FindLostLocks(thread_id, related_ids));
   }
   return lost_locks;
 }
@@ -294,8 +321,8 @@ LostLockSet LostLockInspection::FindLostLocksOfTransfer(
 }
 
 pid_t PreviousMount::FindHolder(pid_t candidate_id) const {
-  const LostLockInspection inspection =
-      MakePreviousMountInspection(*this, /*counts_orphans=*/false);
+  const LostLockInspection no_mount = {.counts_orphans = false};
+  const LostLockInspection inspection = MakePreviousMountInspection(*this, no_mount);
   if (candidate_id != 0 && !inspection.FindLostLocks(candidate_id).empty()) {
     return candidate_id;
   }

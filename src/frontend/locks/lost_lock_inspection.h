@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -23,6 +24,25 @@ inline constexpr FileHandle kPreviousMountHandle = UINT64_MAX;
 // What is known about an older handle's lock, of which the opener of a handle may have inherited a
 // descriptor. In ascending order of suspicion.
 enum class InheritedLock : uint8_t { kNone, kUnknown, kFound };
+
+// A LockRange without padding, for a LockRegistry.
+struct GrantedLock {
+  bool operator==(const GrantedLock&) const = default;
+  [[nodiscard]] bool Overlaps(const GrantedLock& other) const {
+    return kind == other.kind && first_offset <= other.last_offset &&
+           other.first_offset <= last_offset;
+  }
+  [[nodiscard]] bool ConflictsWith(const GrantedLock& other) const {
+    const auto [weaker_mode, stronger_mode] = std::minmax(mode, other.mode);
+    return Overlaps(other) && weaker_mode != static_cast<uint32_t>(LockMode::kUnlocked) &&
+           stronger_mode == static_cast<uint32_t>(LockMode::kExclusive);
+  }
+
+  uint64_t first_offset = 0;
+  uint64_t last_offset = 0;
+  uint32_t kind = 0;
+  uint32_t mode = static_cast<uint32_t>(LockMode::kUnlocked);
+};
 
 // The threads that are known to have had a descriptor of one handle. A thread outside this PID
 // namespace has the id 0. Once the file is locked, each is replaced by its process, which outlives
@@ -47,6 +67,8 @@ struct HandleUsers {
   uint64_t lock_gain_number = 0;
   // Known from the first lock request on.
   LockOrigin origin{};
+  // The result of the last lock request, unless a part of it has been unlocked since.
+  GrantedLock last_lock{};
 };
 
 // An open handle of a file on which a lock has been lost.
@@ -108,6 +130,9 @@ struct LostLockInspection {
   std::vector<InspectedHandle> handles;
   std::vector<PreviousMount> previous_mounts{};
   bool counts_orphans = true;
+  // In the inspection of a previous mount, that of the current one. It also lists the handles of
+  // the previous mounts' locked files.
+  const LostLockInspection* current_mount = nullptr;
 };
 
 // Whether the two threads together have more than one open file description of `inode_number`.

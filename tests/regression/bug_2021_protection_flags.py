@@ -159,3 +159,12 @@ def check_access_reports_immutable_inode(cluster):
         ]
         expect_equal(writable, ["directory/..", "directory/file", "log"], "the writable names")
     expect_equal([name for name in names if not os.access(f"{node}/{name}", os.R_OK)], [], "R_OK")
+
+
+@register_case(wrong_result="the load: 'SIGBUS'")
+def check_load_through_writable_descriptor(cluster):
+    path, _ = start_with_file(cluster, "local", b"a" * PAGE_SIZE)
+    client = cluster.start_client()
+    mapping = client.run_call(Mapping, client.run_call(os.open, path, os.O_RDWR))
+    update_flags(path, IMMUTABLE_FLAG)
+    expect_equal(client.get_outcome(mapping.load_bytes, 0, 1), b"a", "the load")

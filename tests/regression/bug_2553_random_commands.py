@@ -216,6 +216,12 @@ def change_file(path, operation):
     os.close(descriptor)
 
 
+def get_mode_after_empty_chown(path):
+    # Where ext4 gives EPERM, a node succeeds without an effect.
+    get_outcome(os.chown, path, -1, -1)
+    return os.stat(path).st_mode
+
+
 def compare_set_id_bits(_binary, generator, caller, tree, local_tree):
     """The kernel leaves these checks to the node, as it does those of an ioctl."""
     acl = acls.encode_acl(users={IDS[1]: 7}, group=7, others=7)
@@ -225,6 +231,7 @@ def compare_set_id_bits(_binary, generator, caller, tree, local_tree):
             (change_file, lambda descriptor: os.ftruncate(descriptor, 1)),
             (change_file, lambda descriptor: os.posix_fallocate(descriptor, 0, 9)),
             (os.chown, -1, generator.choice([0, 1])),
+            (get_mode_after_empty_chown,),
             (os.setxattr, acls.ACCESS_ACL, acl),
             (os.listxattr,),
         ]

@@ -5,7 +5,7 @@ import os
 from harness import expect_equal, register_case, write_file
 
 
-@register_case(wrong_result="the mode: '0o755', expected")
+@register_case()
 def check_uid_0_without_capabilities_keeps_set_id_bits(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     path = f"{node}/program"

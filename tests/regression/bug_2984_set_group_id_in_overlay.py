@@ -23,15 +23,15 @@ def write_and_make_executable(path):
     )
 
 
-@register_case(wrong_result="the set-id bits: '0o2000'")
-def check_write_and_acl_clear_set_group_id(cluster):
+@register_case("other_group", "mounter_group")
+def check_write_and_acl_clear_set_group_id(cluster, variant):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     root = cluster.directory if cluster.is_control else node
     merged = f"{cluster.directory}/merged"
     for directory in f"{root}/lower", f"{root}/upper", f"{root}/work", merged:
         os.mkdir(directory)
     write_file(f"{root}/upper/file", b"data")
-    os.chown(f"{root}/upper/file", USER_ID, OTHER_GROUP_ID)
+    os.chown(f"{root}/upper/file", USER_ID, OTHER_GROUP_ID if variant == "other_group" else 0)
     os.chmod(f"{root}/upper/file", 0o2666)
     options = f"lowerdir={root}/lower,upperdir={root}/upper,workdir={root}/work"
     if cluster.run_command(

@@ -13,6 +13,7 @@ namespace {
 
 struct ThreadAuthority {
   uint32_t filesystem_uid = 0;
+  uint32_t filesystem_gid = 0;
   Authority authority;
 };
 
@@ -56,10 +57,12 @@ std::optional<ThreadAuthority> ReadThreadAuthority(pid_t thread_id) {
   const std::filesystem::path process = fmt::format("/proc/{}", thread_id);
   const std::string status = ReadTextFile(process / "status").value_or("");
   ThreadAuthority thread;
-  // The real, effective and saved uid precede the filesystem uid.
-  uint32_t ignored_uid = 0;
-  if (!(FindStatusField(status, "\nUid:") >> ignored_uid >> ignored_uid >> ignored_uid >>
-        thread.filesystem_uid)) {
+  const auto read_filesystem_id = [&](std::string_view label, uint32_t& id) {
+    // It follows the real, effective and saved id.
+    return !(FindStatusField(status, label) >> id >> id >> id >> id).fail();
+  };
+  if (!read_filesystem_id("\nUid:", thread.filesystem_uid) ||
+      !read_filesystem_id("\nGid:", thread.filesystem_gid)) {
     return std::nullopt;
   }
   Authority& authority = thread.authority;
@@ -84,25 +87,28 @@ Authority ReadAuthority(pid_t thread_id, uint32_t uid) {
 
 bool HasThreadCapability(pid_t thread_id, uint32_t uid, int capability,
                          std::optional<FileOwner> owner) {
-  // The kernel leaves only the set-id bits to the node. Writeback has no thread.
-  if (uid == 0 && (capability != CAP_FSETID || thread_id == 0)) {
-    return true;
-  }
   const std::optional<ThreadAuthority> thread = ReadThreadAuthority(thread_id);
   if (!thread) {
     return false;
   }
+  const bool has_capability = thread->authority.HasCapability(capability, owner);
   // overlayfs and io_uring can send a request with other credentials than those in /proc. Whether a
-  // write through an overlay clears the bits depends on the thread, and not on the mounter.
-  if (thread->filesystem_uid != uid) {
-    return uid == 0 && (owner || thread->authority.HasCapability(capability, owner));
+  // change through an overlay clears set-id bits depends on the thread, and not on the mounter.
+  return thread->filesystem_uid == uid ? has_capability
+                                       : uid == 0 && (capability != CAP_FSETID || has_capability);
+}
+
+std::optional<bool> IsThreadInGroup(pid_t thread_id, uint32_t request_gid, uint32_t gid) {
+  const std::optional<ThreadAuthority> thread = ReadThreadAuthority(thread_id);
+  if (!thread) {
+    return gid == request_gid ? std::optional(true) : std::nullopt;
   }
-  return thread->authority.HasCapability(capability, owner);
+  return gid == thread->filesystem_gid || std::ranges::count(thread->authority.groups, gid) > 0;
 }
 
 Task<bool> IsOverlayRequest(WorkerPool& workers, pid_t thread_id) {
   const auto stack = co_await workers.RunFunction(std::bind_front(ReadKernelStack, thread_id));
-  co_return stack && stack->find("] ovl_") != std::string::npos;
+  co_return stack&& IsOverlayStack(*stack);
 }
 
 }  // namespace diskbound

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "frontend/callers/capabilities.h"
 #include "frontend/dentries/blocked_files.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
@@ -91,7 +92,7 @@ Task<Status> CheckAccessCall(Request& request, SystemCall call, const Attributes
   const bool is_subject = stack.empty() ? !S_ISDIR(attributes.mode)
                                         : !absl::StrContains(stack, " filename_lookup") &&
                                               !absl::StrContains(stack, " user_path_at") &&
-                                              !absl::StrContains(stack, " ovl_");
+                                              !IsOverlayStack(stack);
   co_return is_subject ? MakeError(EPERM) : Status();
 }
 

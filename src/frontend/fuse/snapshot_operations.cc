@@ -1,5 +1,6 @@
 #include "frontend/fuse/snapshot_operations.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/file.h>
@@ -30,12 +31,34 @@ Task<Status> LookUpInSnapshot(Request& request, fuse_ino_t parent, std::string n
   co_return Status();
 }
 
+bool IsDevice(const Attributes& attributes) {
+  return S_ISCHR(attributes.mode) || S_ISBLK(attributes.mode);
+}
+
+double GetAttributeCacheSeconds(const Attributes& attributes) {
+  return IsDevice(attributes) ? 0.0 : GetCacheSeconds(attributes.id);
+}
+
+// Otherwise a removed device file would still give access to its device. The kernel sends no OPEN
+// for it, so this refuses the GETATTR of the permission check. The mounter of an overlay has chosen
+// that snapshot.
+Task<Status> CheckDeviceNotOpened(Request& request) {
+  const auto read_stack = std::bind_front(ReadKernelStack, request.GetThreadId());
+  const auto stack = co_await request.GetMount().workers.RunFunction(read_stack);
+  const bool is_allowed =
+      stack && (!absl::StrContains(*stack, " fuse_permission+") || IsOverlayStack(*stack));
+  co_return is_allowed ? Status() : MakeError(EACCES);
+}
+
 Task<Status> GetSnapshotAttributes(Request& request, fuse_ino_t node_id, fuse_file_info /*file*/) {
   const InodeId id = request.GetInode(node_id);
   CO_ASSIGN_OR_RETURN(const Attributes attributes,
                       co_await request.GetFilesystem().GetAttributes(id));
+  if (IsDevice(attributes)) {
+    CO_RETURN_IF_ERROR(co_await CheckDeviceNotOpened(request));
+  }
   const struct stat status = ConvertToStat(attributes);
-  request.Reply(fuse_reply_attr, &status, GetCacheSeconds(id));
+  request.Reply(fuse_reply_attr, &status, GetAttributeCacheSeconds(attributes));
   co_return Status();
 }
 
@@ -207,7 +230,7 @@ void ReplyWithSnapshotEntry(Request& request, fuse_ino_t parent, std::string_vie
   mount.calls.EndCall(request.GetThreadId());
   fuse_entry_param entry =
       MakeEntry(mount.node_ids.AddLookup(NodeIdTable::MakeKey(attributes, parent)), attributes);
-  entry.attr_timeout = GetCacheSeconds(attributes.id);
+  entry.attr_timeout = GetAttributeCacheSeconds(attributes);
   entry.entry_timeout = GetCacheSeconds(request.GetInode(parent));
   StartInodePruningIfDue(mount);
   if (request.Reply(fuse_reply_entry, &entry)) {

@@ -8,7 +8,14 @@ import os
 import subprocess
 
 from framework import CaseSkipped
-from harness import expect_equal, get_outcome, read_file, register_case, set_user, write_file
+from harness import (
+    expect_equal,
+    get_outcome,
+    read_file,
+    register_case,
+    set_user,
+    write_file,
+)
 from system_calls import libc, raise_on_failure
 
 USER_ID = 1000

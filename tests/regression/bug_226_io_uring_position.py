@@ -32,15 +32,22 @@ def read_with(submit, size=3):
 
 
 def expect_consecutive_writes(cluster, writers, size=3, initial_data=b"", position=0):
-    """Each write either follows the previous one, or fails with ESPIPE and has no effect."""
+    """Each write either follows the previous one, or fails with ESPIPE and has no effect.
+
+    A plain write may fail only after io_uring has written.
+    """
     path, descriptor = open_file(cluster, initial_data)
     os.lseek(descriptor, position, os.SEEK_SET)
     expected, outcomes = bytearray(initial_data), []
+    has_io_uring_written = False
     for letter, write in zip(b"ABC", writers):
         data = bytes([letter]) * size
         outcomes.append(get_outcome(write, descriptor, data))
-        expect_true(outcomes[-1] in (size, "ESPIPE"), f"the results are {outcomes}")
-        if outcomes[-1] == size:
+        may_fail = has_io_uring_written or write is not os.write
+        is_refused = may_fail and outcomes[-1] == "ESPIPE"
+        expect_true(outcomes[-1] == size or is_refused, f"the results are {outcomes}")
+        if not is_refused:
+            has_io_uring_written |= write is not os.write
             expected[position : position + size] = data
             position += size
     expect_true(read_file(path) == expected, f"wrong contents after the results {outcomes}")
@@ -64,6 +71,8 @@ def check_second_read(cluster, variant):
     first_submit = submit_io_uring if has_closed_ring else submit_to_lasting_ring
     second_submit = transfer_synchronously if variant.startswith("plain") else submit_io_uring
     outcomes = [get_outcome(read_with(submit), descriptor) for submit in (first_submit, second_submit)]
+    if variant.startswith("plain"):
+        expect_true(outcomes != ["ESPIPE"] * 2, "the plain read fails after a refused one")
     data = [outcome for outcome in outcomes if outcome != "ESPIPE"]
     expect_true(data == [b"AAA", b"BBB"][: len(data)], f"the reads returned {outcomes}")
 
@@ -96,11 +105,11 @@ def check_closed_ring_between_plain_writes(cluster):
 def expect_write_after_io_uring_read(cluster, plain_read_size):
     path, descriptor = open_file(cluster, b"AAABBBCCC")
     position = len(os.read(descriptor, plain_read_size))
-    if get_outcome(read_with(submit_to_lasting_ring), descriptor) != "ESPIPE":
-        position += 3
+    has_io_uring_read = get_outcome(read_with(submit_to_lasting_ring), descriptor) != "ESPIPE"
+    position += 3 if has_io_uring_read else 0
     expected = bytearray(b"AAABBBCCC")
     outcome = get_outcome(os.write, descriptor, b"x")
-    if outcome != "ESPIPE":
+    if outcome != "ESPIPE" or not has_io_uring_read:
         expected[position] = ord("x")
     expect_true(read_file(path) == expected, f"wrong contents after {outcome}")
 

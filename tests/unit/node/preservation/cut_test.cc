@@ -1,5 +1,6 @@
 // The cut between two epochs. `second_` creates the snapshots.
 #include "base/coverage.h"
+#include "format/key_records.h"
 #include "format/reserved_records.h"
 #include "format/slot_area.h"
 #include "support/project_fixture.h"
@@ -237,6 +238,16 @@ TEST_P(UnreadableSlotCutTest, MountFailsWhileEveryBackupIsRefused) {
   EXPECT_EQ(RunForErrno(third_.Mount()), EIO);
   Heal();
   EXPECT_THAT(Run(third_.Mount()), Succeeds());
+}
+
+// A node of release 0.4.0 leaves only this trace on a full volume, if its backup is refused.
+TEST_P(UnreadableSlotCutTest, RequestListShowsThatTheSlotIsUsed) {
+  const Superblock& superblock = first_.GetSuperblock();
+  const RecordAddress address = superblock.GetRequestListAddress(SlotIndex(2));
+  const Bytes body = EncodeBody(RequestList{.holder = kFirstIncarnation, .generation = 1});
+  lun_.GetStore().Write(address.sector,
+                        EncodePlainRecord(address, body, superblock.volume_key, /*nonce=*/1));
+  EXPECT_EQ(CreateDuringRefusals("s", SlotIndex(2)), 1);
 }
 
 TEST_P(UnreadableSlotCutTest, SlotWithoutABackupCancelsTheCutUnlessItIsUnused) {

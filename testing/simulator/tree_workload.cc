@@ -73,6 +73,12 @@ Task<> TreeWorkload::CreateTrees() {
   CHECK(!files_.empty());
 }
 
+bool TreeWorkload::IsUnexplainedStaleError(const Status& status, size_t node_index,
+                                           Incarnation incarnation) const {
+  return HasErrorCode(status, ESTALE) && incarnation == cluster_.GetIncarnation(node_index) &&
+         !cluster_.GetHistory().HasFaultBetween({}, cluster_.GetWorld().Now());
+}
+
 Task<Status> TreeWorkload::UseOpenFile(size_t node_index, KnownInode directory) {
   SimulatedNode& node = cluster_.GetNode(node_index);
   Filesystem& filesystem = *node.filesystem;
@@ -98,15 +104,15 @@ Task<Status> TreeWorkload::UseOpenFile(size_t node_index, KnownInode directory) 
     status = co_await IgnoreValue(filesystem.Read(file.handle, 0, contents));
   }
   filesystem.Release(file.handle);
-  if (status ? contents != data
-             : HasErrorCode(status, ESTALE) && incarnation == cluster_.GetIncarnation(node_index) &&
-                   !cluster_.GetHistory().HasFaultBetween({}, cluster_.GetWorld().Now())) {
+  if (status ? contents != data : IsUnexplainedStaleError(status, node_index, incarnation)) {
     cluster_.ReportViolation("a file that was open during the removal of its tree is unusable");
   }
   co_return status;
 }
 
-Task<Status> TreeWorkload::UseOldFile(Filesystem& filesystem, InodeId id) {
+Task<Status> TreeWorkload::UseOldFile(size_t node_index, InodeId id) {
+  Filesystem& filesystem = *cluster_.GetNode(node_index).filesystem;
+  const Incarnation incarnation = cluster_.GetIncarnation(node_index);
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await filesystem.Open({}, id, O_RDWR));
   Bytes data(kBlockSize);
   Status status = co_await IgnoreValue(filesystem.Read(handle, 0, data));
@@ -117,6 +123,9 @@ Task<Status> TreeWorkload::UseOldFile(Filesystem& filesystem, InodeId id) {
     status = co_await filesystem.Sync(handle);
   }
   filesystem.Release(handle);
+  if (IsUnexplainedStaleError(status, node_index, incarnation)) {
+    cluster_.ReportViolation("a file of a removed tree gives ESTALE after a successful open");
+  }
   co_return status;
 }
 
@@ -153,7 +162,7 @@ Task<Status> TreeWorkload::RunRandomCall(size_t node_index, std::string& descrip
     case 8:
       co_return co_await IgnoreValue(filesystem.SetAttributes(root, file.id, {.size = 0}));
     case 9:
-      co_return co_await UseOldFile(filesystem, file.id);
+      co_return co_await UseOldFile(node_index, file.id);
     case 10:
       co_return co_await IgnoreValue(filesystem.Lookup(root, file.entry));
     case 11:

@@ -31,7 +31,10 @@ class TreeWorkload {
   Task<Status> CreateTree(Filesystem& filesystem, InodeId parent, int depth);
   // Keeps a new file open while `directory` is removed.
   Task<Status> UseOpenFile(size_t node_index, KnownInode directory);
-  Task<Status> UseOldFile(Filesystem& filesystem, InodeId id);
+  Task<Status> UseOldFile(size_t node_index, InodeId id);
+  // For a call through a handle that the node has opened as `incarnation`.
+  [[nodiscard]] bool IsUnexplainedStaleError(const Status& status, size_t node_index,
+                                             Incarnation incarnation) const;
   Task<Status> RunRandomCall(size_t node_index, std::string& description);
   EntryName GenerateEntry(InodeId directory) { return {directory, std::to_string(++name_count_)}; }
 

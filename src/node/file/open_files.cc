@@ -80,12 +80,16 @@ Result<HandlePointer> OpenFiles::GetHandle(uint64_t number) const {
   return handle;
 }
 
+bool OpenFiles::IsRecentEpoch(uint64_t start_epoch) const {
+  return start_epoch + kLookupEpochCount > epoch_;
+}
+
 bool OpenFiles::IsProtected(InodeId id) const {
   const std::shared_ptr<File> file = FindFile(id);
   const auto lookup = lookups_.find(id);
   return (file && file->protection == Protection::kIntact &&
           file->handle_count + file->protecting_opening_count > file->opening_count) ||
-         (lookup != lookups_.end() && lookup->second + kLookupEpochCount > epoch_);
+         (lookup != lookups_.end() && IsRecentEpoch(lookup->second));
 }
 
 Status OpenFiles::CheckProtected(InodeId id) const {
@@ -120,8 +124,7 @@ std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {
 
 std::optional<std::vector<InodeBlock>> OpenFiles::CollectOpenFiles(size_t max_count) {
   ++epoch_;
-  absl::erase_if(lookups_,
-                 [&](const auto& lookup) { return lookup.second + kLookupEpochCount <= epoch_; });
+  absl::erase_if(lookups_, [&](const auto& lookup) { return !IsRecentEpoch(lookup.second); });
   if (handle_counts_.size() > max_count) {
     return std::nullopt;
   }

@@ -1,5 +1,6 @@
 #include "node/removal/removal_guard.h"
 
+#include "base/concurrency.h"
 #include "base/coverage.h"
 #include "format/tree_removal.h"
 #include "node/versions/removed_directory.h"
@@ -26,6 +27,12 @@ void ConfirmHandlesOnCommit(Transaction& transaction, Incarnation incarnation,
       }
     });
   }
+}
+
+// Whether `inode` satisfies MayBeFreedWithParent, or can come to without a change of its entry.
+bool DependsOnParent(const Inode& inode) {
+  return !S_ISDIR(inode.mode) && inode.link_count == 1 && inode.identifies_entry &&
+         !inode.has_had_links;
 }
 
 }  // namespace
@@ -73,8 +80,70 @@ Task<Status> RemovalGuard::PrepareCommit(Session& session, Transaction& transact
   co_return Status();
 }
 
+Task<Status> RemovalGuard::CheckRecentlyLinked(Session& session, InodeId id, InodeId parent) {
+  const uint64_t* const linked_epoch = linked_epochs_.Find(parent);
+  if ((no_removal_epoch_ && files_.IsRecentEpoch(*no_removal_epoch_)) ||
+      (linked_epoch != nullptr && files_.IsRecentEpoch(*linked_epoch))) {
+    co_return Status();
+  }
+  const uint64_t epoch = files_.GetEpoch();
+  const Status status = co_await CheckDirectoryLinked(session, parent);
+  if (status) {
+    linked_epochs_.Insert(parent, epoch);
+  }
+  co_return HasErrorCode(status, ENOENT) ? co_await CheckFileLinked(session, id, parent) : status;
+}
+
+Task<Status> RemovalGuard::ConfirmHandles(Session& session, std::shared_ptr<File> file,
+                                          Inode inode) {
+  const uint64_t close_count = file->last_close_count;
+  while (file->handle_count > 0 && file->linked_incarnation != session.GetIncarnation() &&
+         DependsOnParent(inode)) {
+    const InodeId parent = inode.parent;
+    const Status status = co_await CheckRecentlyLinked(session, file->id, parent);
+    if (status && file->last_close_count == close_count) {
+      file->linked_incarnation = session.GetIncarnation();
+    }
+    if (!HasErrorCode(status, ESTALE)) {
+      // A damaged directory does not make its files unreadable. Their changes keep the check.
+      co_return IsDamage(status) ? Status() : status;
+    }
+    // The file may have left the directory before that was removed.
+    CO_ASSIGN_OR_RETURN(inode, co_await session.GetRunner().ReadInode(file->id));
+    if (DependsOnParent(inode) && inode.parent == parent) {
+      CountBranch("tree_removal.open_refused");
+      co_return status;
+    }
+  }
+  co_return Status();
+}
+
+Task<> RemovalGuard::ConfirmRestoredHandles(Session& session) {
+  constexpr size_t kConcurrency = 16;
+  const std::vector<std::shared_ptr<File>> files = files_.ListOpenFiles();
+  std::ignore = co_await ForEachConcurrently(
+      files, kConcurrency, [&](const std::shared_ptr<File>& file) -> Task<Status> {
+        // After an error, the changes of the file keep their check.
+        if (const Result<Inode> inode = co_await session.GetRunner().ReadInode(file->id)) {
+          std::ignore = co_await ConfirmHandles(session, file, *inode);
+        }
+        co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : Status();
+      });
+}
+
+Task<> RemovalGuard::Run(Session& session) {
+  EpochGate& gate = session.GetRunner().GetEpochGate();
+  session.GetChannel().GetTasks().Spawn(ConfirmRestoredHandles(session));
+  do {
+    const uint64_t epoch = files_.GetEpoch();
+    if (co_await gate.ReadRecord() && !gate.HasTreeRemovals()) {
+      no_removal_epoch_ = epoch;
+    }
+  } while (!gate.HasTreeRemovals() && co_await session.GetMembership().WaitForHeartbeat());
+}
+
 void RemovalGuard::RecordLookup(const EntryName& entry, InodeId id, const Inode& inode) {
-  if (inode.parent != entry.directory && MayBeFreedWithParent(inode)) {
+  if (inode.parent != entry.directory && DependsOnParent(inode)) {
     misplaced_files_.Insert(id, {entry.directory, entry.name});
   }
 }

@@ -22,6 +22,13 @@ class RemovalGuard {
   // check on a volume that has never had a removal.
   Task<Status> PrepareCommit(Session& session, Transaction& transaction);
 
+  // Fails with ESTALE if the remover may free `file` despite its handles, since the first was added
+  // after its directory's removal. After a success its changes need no check. `inode` is its value.
+  Task<Status> ConfirmHandles(Session& session, std::shared_ptr<File> file, Inode inode);
+  // Confirms the handles from before `session`, and keeps ConfirmHandles free of reads until the
+  // volume's first removal.
+  Task<> Run(Session& session);
+
   // A repair can move a file without changing it, so its parent says nothing about its removal.
   void RecordLookup(const EntryName& entry, InodeId id, const Inode& inode);
 
@@ -33,10 +40,18 @@ class RemovalGuard {
   Task<Status> CheckDirectoryLinked(Session& session, InodeId id);
   Task<Status> CheckFileLinked(Session& session, InodeId id, InodeId parent);
 
+  // Succeeds if a removal of `parent` would find the present handles of `id`.
+  Task<Status> CheckRecentlyLinked(Session& session, InodeId id, InodeId parent);
+  Task<> ConfirmRestoredHandles(Session& session);
+
   HashTrie& trie_;
   DirectoryKeys& directory_keys_;
   OpenFiles& files_;
   std::multiset<InodeId> rebuilt_directories_;
+  // OpenFiles::GetEpoch at the start of the last read that has shown a volume without removals, or
+  // a linked directory.
+  std::optional<uint64_t> no_removal_epoch_;
+  BoundedCache<InodeId, uint64_t> linked_epochs_{1024};
   // Where lookups have found files with another parent. A miss gives ESTALE, and so a new lookup.
   BoundedCache<InodeId, std::pair<InodeId, std::string>> misplaced_files_{1024};
 };

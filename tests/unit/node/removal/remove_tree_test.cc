@@ -99,6 +99,48 @@ TEST_P(RemoveTreeTest, OpenAndLinkedFilesSurvive) {
   ExpectInodeCount(1);
 }
 
+// Bugs 2434 and 2810. The second removal finds the checks enabled.
+TEST_P(RemoveTreeTest, OpenFileAcceptsItsFirstChangeAtAnyTime) {
+  for (int removal = 0; removal < 2; ++removal) {
+    CreateTree("t", 20);
+    std::vector<FileHandle> handles;
+    handles.reserve(20);
+    for (int index = 0; index < 20; ++index) {
+      handles.push_back(
+          Run(second_.Open(root_, GetId(fmt::format("t/a/{}", index)), O_RDWR)).value());
+    }
+    ASSERT_EQ(RemoveTree("t"), 0);
+    for (const FileHandle handle : handles) {
+      ASSERT_OK(Run(Append(second_, handle, "more")));
+      ASSERT_OK(Run(second_.Sync(handle)));
+      second_.Release(handle);
+      world_.RunFor(kLeasePeriod / 20);
+    }
+    ExpectInodeCount(0);
+  }
+}
+
+// Bug 2658.
+TEST_P(RemoveTreeTest, OpenFailsUnlessTheFileIsKept) {
+  constexpr int kFileCount = 40;
+  CreateTree("t", kFileCount);
+  std::vector<InodeId> files;
+  files.reserve(kFileCount);
+  for (int index = 0; index < kFileCount; ++index) {
+    files.push_back(GetId(fmt::format("t/{}", index)));
+  }
+  ASSERT_EQ(RemoveTree("t"), 0);
+  uint64_t open_count = 0;
+  for (const InodeId file : files) {
+    const int code = RunForErrno(second_.Open(root_, file, O_RDONLY));
+    EXPECT_TRUE(code == 0 || code == ESTALE) << code;
+    open_count += code == 0 ? 1 : 0;
+    world_.RunFor(kLeasePeriod / kFileCount);
+  }
+  WaitForReclamation();
+  EXPECT_EQ(CheckVolume().orphan_inode_count, open_count);
+}
+
 TEST_P(RemoveTreeTest, FreedFilesAndBucketsRefuseChanges) {
   CreateTree("t", 40);
   const InodeId file = LookUpPath(second_, "t/0")->id;

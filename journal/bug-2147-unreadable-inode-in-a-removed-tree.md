@@ -5,7 +5,8 @@
 **Cause.** The remover moved an entry whose inode it could not read, and so left the inode's `parent` at a directory that it then freed. For a file
 that is harmless until its unlink, which took the project from the new entry, and so freed a file that a snapshot contained.
 
-**Fix.** The remover waits for an unreadable directory, and tries again after each lease period. After permanent damage that keeps the rest of the parent
-allocated until `fsck --repair`. An unlink or rename of a file whose `parent` differs from its directory first stores the membership of that parent.
+**Fix.** The remover waits for an unreadable directory, and tries again after each lease period. After permanent damage that keeps the subdirectory
+allocated until `fsck --repair`. Since [bug 2654](bug-2654-hard-links-stop-a-removal.md), the parent's other entries are freed (`RemoveTreeTest.UnreadableSubdirectoryKeepsNoOtherEntry`).
+An unreadable bucket still keeps the buckets after it. An unlink or rename of a file whose `parent` differs from its directory first stores the membership of that parent.
 
 **Test.** `RemoveTreeTest.RemovalWaitsForAnUnreadableSubdirectory` and `RemoveTreeTest.SnapshotKeepsAFileThatWasUnreadableDuringTheRemoval`.

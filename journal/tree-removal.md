@@ -33,5 +33,5 @@ seconds are the first cut, and the unlinking of directories in which all nodes h
 ## Open
 
 A repair that rebuilds a group record can find the unchanged inodes of a removed tree in its free blocks, and list them in `lost+found`. That is
-untested. The protocol has no Spin model.
+untested. [removal-progress.md](removal-progress.md) has the later design for the queue, and its Spin model.
 About 40 seeds have run with removals. Quotas must count what `WriteSteps` frees, since it writes no file's inode.

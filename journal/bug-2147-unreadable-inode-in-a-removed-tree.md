@@ -7,6 +7,6 @@ that is harmless until its unlink, which took the project from the new entry, an
 
 **Fix.** The remover waits for an unreadable directory, and tries again after each lease period. After permanent damage that keeps the subdirectory
 allocated until `fsck --repair`. Since [bug 2654](bug-2654-hard-links-stop-a-removal.md), the parent's other entries are freed (`RemoveTreeTest.UnreadableSubdirectoryKeepsNoOtherEntry`).
-An unreadable bucket still keeps the buckets after it. An unlink or rename of a file whose `parent` differs from its directory first stores the membership of that parent.
+So are those of the buckets beside a damaged one (`DamagedBucketKeepsOnlyItsOwnEntries`). An unlink or rename of a file whose `parent` differs from its directory first stores the membership of that parent.
 
 **Test.** `RemoveTreeTest.RemovalWaitsForAnUnreadableSubdirectory` and `RemoveTreeTest.SnapshotKeepsAFileThatWasUnreadableDuringTheRemoval`.

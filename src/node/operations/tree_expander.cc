@@ -113,7 +113,8 @@ class TreeExpander {
     constexpr size_t kMaxLeafCount = 1024;
     const auto is_directory = [](const DirectoryEntry& entry) { return entry.type == DT_DIR; };
     for (size_t count = 0;; ++count) {
-      CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, co_await expansion.scan->PeekLeaf());
+      CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
+                          co_await expansion.scan->PeekIntactLeaf());
       if (!version || count == kMaxLeafCount ||
           expansion.subdirectories.size() >= RemovedDirectoryEditor::kMaxUnlinkCount) {
         co_return version == nullptr;

@@ -174,7 +174,7 @@ class TreeRemover {
                   &runner_);
     for (bool has_more = true; has_more;) {
       std::vector<TreeEntry> entries;
-      CO_ASSIGN_OR_RETURN(has_more, co_await ScanEntries(scan, entries));
+      CO_ASSIGN_OR_RETURN(has_more, co_await ScanEntries(step, scan, entries));
       CO_RETURN_IF_ERROR(co_await HandleEntries(step, entries));
     }
     if (tree.unlink_cursor) {
@@ -197,9 +197,16 @@ class TreeRemover {
   }
 
   // Adds the entries of at least one leaf. Returns whether the step may have more.
-  Task<Result<bool>> ScanEntries(TrieScan& scan, std::vector<TreeEntry>& entries) {
+  Task<Result<bool>> ScanEntries(RemovalStep& step, TrieScan& scan,
+                                 std::vector<TreeEntry>& entries) {
     while (entries.size() < kMaxStepEntryCount) {
-      CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, co_await scan.PeekLeaf());
+      const Result<RecordVersionPointer> peeked =
+          co_await (step.tree.unlink_cursor ? scan.PeekIntactLeaf() : scan.PeekLeaf());
+      if (IsDamage(peeked) && !step.tree.unlink_cursor) {
+        step.error = peeked.error();
+        co_return false;
+      }
+      CO_ASSIGN_OR_RETURN(const RecordVersionPointer version, peeked);
       if (!version) {
         co_return false;
       }

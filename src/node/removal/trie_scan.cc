@@ -75,6 +75,15 @@ Task<Result<RecordVersionPointer>> TrieScan::PeekLeaf() {
   co_return buckets_.empty() ? nullptr : buckets_.front().version;
 }
 
+Task<Result<RecordVersionPointer>> TrieScan::PeekIntactLeaf() {
+  for (;; buckets_.pop_front()) {
+    const Result<RecordVersionPointer> leaf = co_await PeekLeaf();
+    if (!IsDamage(leaf) || buckets_.empty()) {
+      co_return leaf;
+    }
+  }
+}
+
 void TrieScan::PopLeaf() {
   std::ranges::copy(buckets_.front().ending_blocks, std::back_inserter(passed_blocks_));
   buckets_.pop_front();

@@ -17,6 +17,8 @@ class TrieScan {
 
   // Returns the next leaf, or null at the end.
   Task<Result<RecordVersionPointer>> PeekLeaf();
+  // Like PeekLeaf, but passes damaged buckets. The cursor must then not be stored.
+  Task<Result<RecordVersionPointer>> PeekIntactLeaf();
   // Requires that PeekLeaf has returned a leaf.
   void PopLeaf();
 

@@ -1,5 +1,6 @@
 // Filesystem::RemoveTree, and the task that empties removed trees.
 #include "support/project_fixture.h"
+#include "testing/simulator/volume_view.h"
 
 namespace diskbound {
 namespace {
@@ -242,6 +243,23 @@ TEST_P(RemoveTreeTest, UnreadableSubdirectoryKeepsNoOtherEntry) {
   WaitForReclamation();
   // The root, lost+found, "t/a", and "t/a/b" with its files.
   EXPECT_EQ(Run(second_.GetSpaceStatistics())->inode_count, 4 + 100);
+}
+
+// Bug 2147.
+TEST_P(RemoveTreeTest, DamagedBucketKeepsOnlyItsOwnEntries) {
+  CreateTree("t", 100);
+  world_.RunFor(kLeasePeriod);
+  const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+  RecordAddress leaf = GetId("t/a/b").GetAddress(kRootBucketIndex);
+  while (const auto interior = view.ReadRecord<InteriorBucket>(leaf)) {
+    leaf = interior->children.GetAddress();
+  }
+  const size_t entry_count = view.ReadRecord<LeafBucket>(leaf)->entries.size();
+  lun_.GetStore().Write(leaf.sector, Bytes(kSectorSize));
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  // With the root and "t/a/b".
+  EXPECT_EQ(Run(second_.GetSpaceStatistics())->inode_count, 2 + entry_count);
 }
 
 TEST_P(RemoveTreeTest, SnapshotKeepsAFileThatWasUnreadableDuringTheRemoval) {

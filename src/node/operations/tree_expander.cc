@@ -41,7 +41,7 @@ class TreeExpander {
         const Result<bool> is_complete = co_await RunStep(expansion);
         HandleStepResult(std::move(expansion), is_complete);
       }
-      if (trees_.HasBacklog()) {
+      if (trees_.HasBacklog() || trees_.IsQueueNearlyFull()) {
         // This shortens the grace periods, for which the expanded trees wait.
         session_.GetMembership().SignalPressure();
       }

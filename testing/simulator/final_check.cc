@@ -6,6 +6,7 @@
 #include "testing/simulator/history_checker.h"
 #include "testing/simulator/snapshot_workload.h"
 #include "testing/simulator/tree_workload.h"
+#include "testing/simulator/usage_check.h"
 
 namespace diskbound {
 namespace {
@@ -38,7 +39,7 @@ class FinalCheck {
       return MakeError(EPROTO, "fsck counts {} inodes, and listings {}", report.used_inode_count,
                        inodes_.size());
     }
-    RETURN_IF_ERROR(CheckUsageCounters(cluster_, report));
+    RETURN_IF_ERROR(CheckUsageCounters(cluster_));
     RETURN_IF_ERROR(RemoveSnapshots(cluster_));
     RETURN_IF_ERROR(RemoveEverything());
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {

@@ -86,7 +86,6 @@ struct SnapshotCall {
   const char* name;
   Task<Status> task;
   std::vector<int> race_errors;
-  bool changes_projects = false;
 };
 
 Task<Status> CreateSnapshotOf(Filesystem& filesystem, InodeId root, std::string name) {
@@ -106,14 +105,12 @@ SnapshotCall ChooseSnapshotCall(SimulatedCluster& cluster, size_t node_index, Ra
     cluster.RecordProjectRoot(directory);
     return {"create project",
             Projects(filesystem).CreateProject({}, directory),
-            {EEXIST, ENOENT, ESTALE},
-            /*changes_projects=*/true};
+            {EEXIST, ENOENT, ESTALE}};
   }
   if (root != cluster.GetRoot() && random.GenerateBool(0.1)) {
     return {"delete project",
             Projects(filesystem).DeleteProject({}, root),
-            {ENOTEMPTY, EINVAL, ENOENT, ESTALE},
-            /*changes_projects=*/true};
+            {ENOTEMPTY, EINVAL, ENOENT, ESTALE}};
   }
   if (random.GenerateBool(0.1)) {
     return {"recount project", Projects(filesystem).RecountProject({}, root), {EINVAL}};
@@ -164,11 +161,7 @@ Task<> RunSnapshotOperation(SimulatedCluster& cluster, size_t node_index, Random
   const Instant start = world.Now();
   SnapshotCall call = ChooseSnapshotCall(cluster, node_index, random);
   Trace(world, [&] { return fmt::format("node-{} invokes {}", node_index, call.name); });
-  cluster.AddUnfinishedProjectChanges(call.changes_projects ? 1 : 0);
   const Status status = co_await std::move(call.task);
-  if (status || std::ranges::count(call.race_errors, status.error().code) > 0) {
-    cluster.AddUnfinishedProjectChanges(call.changes_projects ? -1 : 0);
-  }
   const std::string result =
       fmt::format("{}: {}", call.name, status ? "success" : status.error().ToString());
   Trace(world, [&] { return fmt::format("node-{} returns {}", node_index, result); });
@@ -184,26 +177,6 @@ Task<> RunSnapshotOperation(SimulatedCluster& cluster, size_t node_index, Random
   if (!is_explained) {
     cluster.ReportViolation("no fault explains an error of " + result);
   }
-}
-
-Status CheckUsageCounters(SimulatedCluster& cluster, const CheckReport& report) {
-  const bool has_link = std::ranges::count(cluster.GetHistory().operations, OperationType::kLink,
-                                           &Operation::type) > 0;
-  if (has_link || cluster.HasUnfinishedProjectChange() ||
-      GetBranchCount("quota.directory_transferred") + GetBranchCount("quota.change_dropped") +
-              GetBranchCount("tree_removal.detach_attempted") >
-          0) {
-    return {};
-  }
-  if (GetBranchCount("quota.counter_marked") > 0) {
-    CountBranch("check.usage_compared");
-  }
-  if (report.usage_differences.empty()) {
-    return {};
-  }
-  const auto& [path, counted, found] = report.usage_differences.front();
-  return MakeError(EPROTO, "project {} has {} blocks in {} files, but counts {} in {}", path,
-                   found.block_count, found.inode_count, counted.block_count, counted.inode_count);
 }
 
 Status RemoveSnapshots(SimulatedCluster& cluster) {

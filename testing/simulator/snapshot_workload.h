@@ -12,9 +12,6 @@ Task<Status> ReadSnapshot(SimulatedCluster& cluster, size_t node_index, Snapshot
 // Runs one random operation on the node, and reports a violation if it fails without a reason.
 Task<> RunSnapshotOperation(SimulatedCluster& cluster, size_t node_index, Random& random);
 
-// Fails if the counters of a project differ from its files, and no documented cause applies.
-Status CheckUsageCounters(SimulatedCluster& cluster, const CheckReport& report);
-
 // After the faults: reads and deletes every snapshot, and then deletes every project.
 Status RemoveSnapshots(SimulatedCluster& cluster);
 

@@ -10,7 +10,7 @@ PAGE_SIZE = 256 << 10
 PAGE_COUNT = 80
 
 
-@register_case(wrong_result=r"the file has \d+ bytes of data, and max_bytes is 4000000")
+@register_case()
 def check_quota_limits_writes_into_holes(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/p")

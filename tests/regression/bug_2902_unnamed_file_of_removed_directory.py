@@ -9,7 +9,7 @@ MAX_BYTES = 4_000_000
 WRITE_SIZE = 1 << 20
 
 
-@register_case(wrong_result=r"the unnamed file has 20971520 bytes,")
+@register_case()
 def check_quota_limits_unnamed_file(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.makedirs(f"{root}/p/scratch")

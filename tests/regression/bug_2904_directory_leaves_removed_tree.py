@@ -14,7 +14,7 @@ def get_usage(cluster, path):
     return report
 
 
-@register_case(wrong_result=r"used_bytes: 0,")
+@register_case()
 def check_usage_includes_rescued_directory(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=120)
     os.makedirs(f"{root}/p/tree/job/output")

@@ -19,7 +19,7 @@ def wait_for_file_counts(cluster, mount):
     return wait_until(read_file_counts, "the counts have ended")
 
 
-@register_case(wrong_result=r"the file counts of source and target: \(1, 0\),")
+@register_case()
 def check_moved_file_counts_in_its_project(cluster):
     serve_frozen_volume(cluster, "release-6eb1039")
     cluster.run_tool("upgrade", "--hosts-were-reset")

@@ -45,7 +45,7 @@ Task<Result<ProjectMembership>> ProjectResolver::ResolveInode(InodeId id, const 
 Task<Result<std::optional<ProjectId>>> ProjectResolver::FindEnclosingProject(InodeId id) {
   CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
                       co_await ResolveChain({.parent = id}, Subject::kUsage));
-  co_return membership.project == kAllProjects ? std::nullopt : membership.project;
+  co_return membership.project;
 }
 
 Task<Status> ProjectResolver::PreserveMembership(InodeId id, Inode& inode) {
@@ -85,9 +85,6 @@ Task<Result<std::optional<ProjectMembership>>> ProjectResolver::TryResolveChain(
     const Ancestor* ancestor = allows_cached ? ancestors_.Find(id) : nullptr;
     if (ancestor == nullptr) {
       const Result<Inode> inode = co_await reader_.ReadValue<Inode>(id.GetAddress());
-      if (IsDamage(inode) && subject == Subject::kUsage && !allows_cached) {
-        CountBranch("quota.change_dropped");
-      }
       if (IsDamage(inode) || HasErrorCode(inode, ESTALE)) {
         co_return std::nullopt;
       }

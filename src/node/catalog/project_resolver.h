@@ -28,7 +28,8 @@ class ProjectResolver {
   // `is_in_parent` says that the commit depends on a leaf of `inode.parent` with its entry.
   Task<Result<ProjectMembership>> ResolveInode(InodeId id, const Inode& inode, bool is_in_parent);
 
-  // Returns the project that contains the entries of the directory `id`, if that is known.
+  // Returns the project that contains the entries of the directory `id`: nothing in a removed tree,
+  // and kAllProjects if it is unknown.
   Task<Result<std::optional<ProjectId>>> FindEnclosingProject(InodeId id);
 
   // Stores the membership of `inode`, which a transaction has read, in its former_project and

@@ -14,6 +14,30 @@ void ToggleEntry(const Session& session, const EntryName& entry, Inode& inode) {
                     NameHash(entry.name, session.GetVolume().GetSuperblock().volume_key), inode);
 }
 
+// Returns the project that a file of `charged` stores once it has a link in `directory`. A project
+// with a quota admits the file now, since it cannot refuse the unlink of the file's other links.
+Task<Result<ProjectId>> ChooseStoredProject(Session& session, std::optional<ProjectId> charged,
+                                            InodeId directory) {
+  if (charged && !HasQuota(session)) {
+    co_return *charged;
+  }
+  CO_ASSIGN_OR_RETURN(const auto target, co_await FindChargedProject(session, directory));
+  co_return target&& HasQuota(session, target) ? *target
+                                               : charged.value_or(target.value_or(kVolumeProject));
+}
+
+// Updates the stored project of `inode`, one of whose links moves between two directories.
+Task<Status> MoveStoredProject(Session& session, InodeId source, InodeId target, Inode& inode) {
+  CO_ASSIGN_OR_RETURN(const auto from, co_await FindChargedProject(session, source));
+  CO_ASSIGN_OR_RETURN(const auto to, co_await FindChargedProject(session, target));
+  // The stored project may lose its last link, and its recounts would then omit the file.
+  if (to && (inode.link_count == 1 || from == inode.project || !from ||
+             (from != to && HasQuota(session, to)))) {
+    inode.project = *to;
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 void CorrectEntryFields(Session& session, InodeId id, const EntryName& entry, Inode& inode) {
@@ -45,7 +69,8 @@ void SetOnlyEntry(const Session& session, const EntryName& entry, Inode& inode) 
 
 Task<Status> RecordAddedEntry(Session& session, const EntryName& entry, Inode& inode) {
   CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
-  inode.project = project.value_or(kVolumeProject);
+  CO_ASSIGN_OR_RETURN(inode.project,
+                      co_await ChooseStoredProject(session, project, entry.directory));
   inode.has_had_links = true;
   if (inode.identifies_entry) {
     ToggleEntry(session, entry, inode);
@@ -70,10 +95,9 @@ Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& sou
     CO_RETURN_IF_ERROR(co_await session.GetCoverage().PreserveMembership(id, inode));
     // The change of the source's leaf recalls the keys that rely on the mark.
     inode.has_contents_mark = false;
-    if (inode.link_count == 1 && HasStoredProject(inode)) {
-      CO_ASSIGN_OR_RETURN(const auto project,
-                          co_await FindChargedProject(session, target.directory));
-      inode.project = project.value_or(inode.project);
+    if (HasStoredProject(inode)) {
+      CO_RETURN_IF_ERROR(
+          co_await MoveStoredProject(session, source.directory, target.directory, inode));
     }
   }
   if (inode.identifies_entry) {

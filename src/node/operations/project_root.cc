@@ -8,6 +8,7 @@
 
 #include "node/inode/permissions.h"
 #include "node/operations/path_keys.h"
+#include "node/projects/catalog_limits.h"
 #include "node/projects/snapshot_changes.h"
 
 namespace diskbound {
@@ -48,8 +49,11 @@ Task<Status> EditProjectEntry(Node& node, Session& session, InodeId root,
         CO_ASSIGN_OR_RETURN(ProjectEntry entry, GetProjectEntry(node, catalog, root));
         edit(entry);
         const ProjectEntry* const stored = catalog.FindProject(root);
-        co_return stored != nullptr && *stored == entry ? Status()
-                                                        : co_await editor.PutProject(entry);
+        if (stored != nullptr && *stored == entry) {
+          co_return Status();
+        }
+        CO_RETURN_IF_ERROR(CheckCatalogLimits(node.volume.GetSuperblock(), catalog, entry));
+        co_return co_await editor.PutProject(entry);
       },
       visibility);
 }

@@ -5,11 +5,11 @@
 #include <unistd.h>
 
 #include "base/concurrency.h"
-#include "base/coverage.h"
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
 #include "node/operations/project_root.h"
 #include "node/operations/quota_checks.h"
+#include "node/projects/catalog_limits.h"
 #include "node/projects/snapshot_changes.h"
 #include "node/quota/usage_reader.h"
 #include "node/versions/retention_list.h"
@@ -47,40 +47,42 @@ Task<Status> SetRootProject(Session& session, Transaction& transaction, InodeId 
   co_return Status();
 }
 
-// `earlier_bucket` is the root bucket of `directory` from before the change, or null.
-Task<Status> RequestEnclosingRecount(Node& node, Session& session, InodeId directory,
-                                     uint32_t epoch, RecordVersionPointer earlier_bucket) {
-  // The cut makes every node forget what it knows of `directory`.
-  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(epoch));
+// Returns the project around `directory`, or nothing for the volume's root.
+Task<Result<std::optional<ProjectEntry>>> FindOuterProject(Node& node, Session& session,
+                                                           InodeId directory) {
   CO_ASSIGN_OR_RETURN(const Inode inode, co_await session.GetRunner().ReadInode(directory));
-  CO_ASSIGN_OR_RETURN(const RecordVersionPointer bucket,
-                      co_await node.reader.Read(directory.GetAddress(kRootBucketIndex)));
-  // A file that has left since the change has been subtracted from another project than its own.
-  const bool has_stayed_empty = earlier_bucket && bucket->HasSameValue(*earlier_bucket) &&
-                                bucket->body == EncodeBody(LeafBucket());
-  if (inode.parent == directory || has_stayed_empty) {
-    co_return Status();
+  if (inode.parent == directory || inode.link_count == 0) {
+    co_return std::nullopt;
   }
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
   const Credentials root;
   CO_ASSIGN_OR_RETURN(const auto enclosing,
                       co_await FindEnclosingProject(node, session, root, *catalog, inode.parent));
-  // No recount replaces the id of a deleted project in its files, and a new project reuses that id.
-  if (!IsProjectRoot(inode) && !enclosing.first.HasUsage()) {
-    co_return co_await TransferStoredProjects(node, session, directory, enclosing.first.id);
-  }
-  co_return co_await node.recounter.RequestRecount(session, enclosing.first.root,
-                                                   /*only_if_counted=*/true);
+  co_return enclosing.first;
 }
 
-// The files of `directory` have left or joined that project in `epoch`.
-Task<> RecountEnclosingProject(Node& node, Session& session, InodeId directory, uint32_t epoch,
-                               RecordVersionPointer earlier_bucket) {
-  if (const Status status = co_await RequestEnclosingRecount(node, session, directory, epoch,
-                                                             std::move(earlier_bucket));
+Task<Status> UpdateOuterProject(Node& node, Session& session, InodeId directory, uint32_t epoch,
+                                bool is_deletion) {
+  // The cut makes every node forget what it knows of `directory`.
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(epoch));
+  CO_ASSIGN_OR_RETURN(const auto outer, co_await FindOuterProject(node, session, directory));
+  if (outer && outer->HasUsage()) {
+    co_await node.recounter.StartRecount(session, outer->root);
+  } else if (outer && is_deletion) {
+    // No recount replaces the id of the deleted project in its files, and a new project reuses it.
+    co_await TransferStoredProjects(node, session, directory);
+  }
+  co_return Status();
+}
+
+// The files of `directory` have left or joined the project around it in `epoch`, after
+// Quotas::PrepareCommit had requested its recount.
+Task<> FinishProjectChange(Node& node, Session& session, InodeId directory, uint32_t epoch,
+                           bool is_deletion) {
+  if (const Status status =
+          co_await UpdateOuterProject(node, session, directory, epoch, is_deletion);
       !status) {
-    CountBranch("quota.change_dropped");
-    spdlog::warn("the project around directory {} may need `project recount`: {}", directory.block,
+    spdlog::warn("cannot yet recount the project around directory {}: {}", directory.block,
                  status.error().ToString());
   }
 }
@@ -95,7 +97,6 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
   if (path && path->size() <= kMaxNameSize) {
     entry.path_hint = *path;
   }
-  const auto bucket = co_await node.reader.Read(directory.GetAddress(kRootBucketIndex));
   CO_RETURN_IF_ERROR(co_await ChangeCatalog(
       session, node.catalog,
       [&](Transaction& transaction, const Catalog& catalog, CatalogEditor& editor) -> Task<Status> {
@@ -107,11 +108,12 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
           CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, directory, entry.id));
         }
         entry.requested_count_epoch = transaction.GetEpoch() + 1;
+        CO_RETURN_IF_ERROR(CheckCatalogLimits(node.volume.GetSuperblock(), catalog, entry));
         co_return co_await editor.PutProject(entry);
       }));
   co_await node.recounter.StartRecount(session, directory);
-  co_await RecountEnclosingProject(node, session, directory, entry.requested_count_epoch - 1,
-                                   bucket.value_or(nullptr));
+  co_await FinishProjectChange(node, session, directory, entry.requested_count_epoch - 1,
+                               /*is_deletion=*/false);
   co_return Status();
 }
 
@@ -147,11 +149,10 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
     epoch = transaction.GetEpoch();
     co_return co_await editor.EraseProject(entry->id);
   };
-  const auto bucket = co_await node.reader.Read(root.GetAddress(kRootBucketIndex));
   while (!is_removed) {
     CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, node.catalog, remove));
   }
-  co_await RecountEnclosingProject(node, session, root, epoch, bucket.value_or(nullptr));
+  co_await FinishProjectChange(node, session, root, epoch, /*is_deletion=*/true);
   co_return Status();
 }
 

@@ -12,8 +12,9 @@
 namespace diskbound {
 namespace {
 
-// A call walks at most this many inodes. During a rename, the kernel holds its locks.
-constexpr uint64_t kMaxCountedInodeCount = 100'000;
+// How long a call walks a tree, unless a quota depends on the result. During a rename, the kernel
+// holds its locks.
+constexpr Duration kTreeWalkTimeout = std::chrono::seconds(1);
 
 // How many more blocks a file with the committed value `inode` can have at `size`.
 int64_t CountMissingBlocks(const Inode& inode, uint64_t size) {
@@ -35,21 +36,37 @@ bool HasChargedWrites(const File& file, ProjectId project) {
          file.buffer->GetLockedInode().GetValue().link_count > 0;
 }
 
+// Returns null if the project of the inode `id` is unknown.
+Task<Result<const ProjectEntry*>> FindQuotaProject(Node& node, Session& session,
+                                                   const Catalog& catalog, InodeId id) {
+  const std::shared_ptr<File> file = node.files.FindFile(id);
+  const ProjectEntry* const recorded =
+      file && file->quota_project ? catalog.FindProject(*file->quota_project) : nullptr;
+  if (node.files.FindUnnamedFile(id)) {
+    co_return recorded;
+  }
+  CO_ASSIGN_OR_RETURN(const Inode inode, co_await node.reader.ReadValue<Inode>(id.GetAddress()));
+  if (inode.link_count == 0) {
+    co_return recorded;
+  }
+  if (HasStoredProject(inode)) {
+    co_return catalog.FindProject(inode.project);
+  }
+  const Credentials root;
+  CO_ASSIGN_OR_RETURN(const auto enclosing,
+                      co_await FindEnclosingProject(node, session, root, catalog,
+                                                    S_ISDIR(inode.mode) ? id : inode.parent));
+  co_return catalog.FindProject(enclosing.first.id);
+}
+
 Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space) {
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
   if (IsSnapshotInode(id) ||
       std::ranges::none_of(catalog->GetProjects(), &ProjectEntry::HasLimit)) {
     co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const Inode inode, co_await node.reader.ReadValue<Inode>(id.GetAddress()));
-  const ProjectEntry* project = catalog->FindProject(inode.project);
-  if (!HasStoredProject(inode)) {
-    const Credentials root;
-    CO_ASSIGN_OR_RETURN(const auto enclosing,
-                        co_await FindEnclosingProject(node, session, root, *catalog,
-                                                      S_ISDIR(inode.mode) ? id : inode.parent));
-    project = catalog->FindProject(enclosing.first.id);
-  }
+  CO_ASSIGN_OR_RETURN(const ProjectEntry* const project,
+                      co_await FindQuotaProject(node, session, *catalog, id));
   if (project == nullptr || !project->HasLimit() || project->count_epoch == 0) {
     co_return Status();
   }
@@ -73,16 +90,120 @@ Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatis
   co_return Status();
 }
 
+// Stops once it has taken `timeout`.
 Task<Status> CountLiveTree(Node& node, Session& session, InodeId root, StoredProjectVisitor visit,
-                           TreeCount& count) {
+                           TreeCount& count, Duration timeout) {
   const CallContext& call = co_await GetCallContext();
+  Runtime& runtime = node.volume.GetRuntime();
   const TreeSource source = {
       .read_entries = [&](InodeId directory) -> Task<Result<std::vector<DirectoryEntry>>> {
-        CO_RETURN_IF_ERROR(call.CheckNotCancelled());
+        CO_RETURN_IF_ERROR(session.IsRevoked() ? MakeError(ErrorKind::kRevoked)
+                                               : call.CheckNotCancelled());
         co_return co_await ReadEntries(session, node.trie, directory);
       },
-      .read_inode = [&](InodeId file) { return node.reader.ReadValue<Inode>(file.GetAddress()); }};
-  co_return co_await CountTree(source, root, kMaxCountedInodeCount, visit, count);
+      .read_inode = [&](InodeId file) { return node.reader.ReadValue<Inode>(file.GetAddress()); },
+      .should_stop = [&, start = runtime.Now()] { return runtime.Now() - start > timeout; }};
+  co_return co_await CountTree(source, root, visit, count);
+}
+
+Task<Status> StoreTreeProject(Node& node, Session& session, InodeId directory) {
+  const auto transfer_file = [&](const StoredProjectFile& file) -> Task<Status> {
+    // The directory may move again.
+    CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, directory));
+    if (!project || file.project == project) {
+      co_return Status();
+    }
+    const Status status = co_await StoreFileProject(session, node.recount_requests, file, *project,
+                                                    /*recounts_previous=*/true);
+    co_return IsDamage(status) ? Status() : status;
+  };
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().WaitUntilOpen());
+  TreeCount count;
+  co_return co_await CountLiveTree(node, session, directory, transfer_file, count, Duration::max());
+}
+
+Task<> RunTreeTransfer(Node& node, Session& session, InodeId directory,
+                       std::shared_ptr<Event> finished) {
+  if (const Status status = co_await StoreTreeProject(node, session, directory); !status) {
+    spdlog::warn(
+        "files with several links below directory {} stay charged to their previous "
+        "project until `project recount` of the new one: {}",
+        directory.block, status.error().ToString());
+  }
+  finished->Set();
+}
+
+// Returns an upper bound of the blocks that a write of [begin, end) adds to `file`, whose committed
+// value is `inode`.
+int64_t EstimateGrowth(const File& file, const Inode& inode, uint64_t begin, uint64_t end) {
+  const uint64_t size = file.buffer ? file.buffer->GetSize() : inode.size;
+  // Only a buffered write makes the size exceed the committed one, so the buffer has that block.
+  const uint64_t first_block =
+      size > inode.size && begin == size ? GetBlockCount(begin) : begin / kBlockSize;
+  // The other buffered blocks may be overwrites.
+  const uint64_t added_count = file.buffer ? file.buffer->GetAddedBlockCount() : 0;
+  const auto filled_count =
+      static_cast<int64_t>(added_count - std::min(added_count, inode.block_count));
+  return std::min<int64_t>(GetBlockCount(end) - first_block,
+                           CountMissingBlocks(inode, std::max(size, end)) - filled_count);
+}
+
+// Returns an upper bound of the blocks of this node's uncharged files that must fit in `project`.
+int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
+  int64_t count = 0;
+  for (auto entry = node.uncharged_files.begin(); entry != node.uncharged_files.end();) {
+    auto& [id, uncharged] = *entry;
+    const std::shared_ptr<File> file = uncharged.file.lock();
+    if (!file || file->handle_count == 0 ||
+        (uncharged.is_unnamed && !node.files.FindUnnamedFile(id))) {
+      entry = node.uncharged_files.erase(entry);
+      continue;
+    }
+    if (file->buffer) {
+      const Inode& inode = file->buffer->GetLockedInode().GetValue();
+      // CountBufferedBlocks has the writes to a linked file in a removed tree.
+      count += file->quota_project != project
+                   ? 0
+                   : static_cast<int64_t>(inode.block_count) +
+                         (inode.link_count == 0 ? GetBufferedGrowth(*file) : 0);
+    } else {
+      count += file->quota_project == project ? uncharged.block_count : 0;
+    }
+    ++entry;
+  }
+  return count;
+}
+
+// Replaces the upper bounds of CountUnchargedBlocks by exact counts.
+Task<Status> RefreshUnchargedFiles(Node& node, Session& session, ProjectId project) {
+  CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(node, session, [&](const File& file) {
+    return file.quota_project == project && !file.IsUnstored();
+  }));
+  for (const auto& [id, uncharged] : std::map(node.uncharged_files)) {
+    const std::shared_ptr<File> file = uncharged.file.lock();
+    if (!file || file->buffer || file->quota_project != project) {
+      continue;
+    }
+    const Result<Inode> inode = co_await node.reader.ReadValue<Inode>(id.GetAddress());
+    if (const auto entry = node.uncharged_files.find(id);
+        inode && entry != node.uncharged_files.end() &&
+        entry->second.block_count == uncharged.block_count) {
+      entry->second.block_count = static_cast<int64_t>(inode->block_count);
+    }
+  }
+  co_return Status();
+}
+
+// Admits `block_count` further blocks of `file`, which has a `quota_project` with a limit.
+Task<Result<QuotaGate::Admission>> AdmitBlocks(Node& node, Session& session, ProjectId project,
+                                               int64_t block_count, bool is_charged) {
+  const auto commit_writes = [&] {
+    return CommitSelectedWrites(
+        node, session, [project](const File& other) { return HasChargedWrites(other, project); });
+  };
+  co_return co_await node.quotas.AdmitWrite(session, project, block_count,
+                                            is_charged ? 0 : CountUnchargedBlocks(node, project),
+                                            commit_writes);
 }
 
 Task<Status> RequestProjectRecount(Node& node, Session& session, ProjectId id) {
@@ -102,7 +223,7 @@ Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory) 
     status = co_await RequestProjectRecount(node, session, **project);
   }
   if (!status) {
-    spdlog::warn("the project of directory {} may need `project recount`: {}", directory.block,
+    spdlog::warn("cannot yet recount the project of directory {}: {}", directory.block,
                  status.error().ToString());
   }
 }
@@ -122,66 +243,79 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
     co_return nullptr;
   }
   std::optional<Inode> inode;
-  if (file->buffer) {
-    inode = file->buffer->GetLockedInode().GetValue();
-  } else {
+  if (!file->buffer) {
     CO_ASSIGN_OR_RETURN(inode, co_await node.reader.ReadValue<Inode>(file->id.GetAddress()));
   }
-  const uint64_t file_size = file->buffer ? file->buffer->GetSize() : inode->size;
-  const int64_t buffered_count = GetBufferedGrowth(*file);
-  // A file without a name is charged to no project, but must fit in the last one that it had.
-  if (const auto unnamed = node.files.FindUnnamedFile(file->id); unnamed || inode->link_count > 0) {
-    CO_ASSIGN_OR_RETURN(file->quota_project,
-                        co_await (unnamed ? FindChargedProject(session, unnamed->directory)
-                                          : FindChargedProject(session, *inode)));
+  if (file->buffer) {
+    inode = file->buffer->GetLockedInode().GetValue();
   }
+  const uint64_t file_size = file->buffer ? file->buffer->GetSize() : inode->size;
   const uint64_t begin = std::min(offset.value_or(file_size), kMaxFileSize);
-  const int64_t block_count = std::min<int64_t>(
-      GetBlockCount(begin + size) - begin / kBlockSize,
-      CountMissingBlocks(*inode, std::max(file_size, begin + size)) - buffered_count);
+  const int64_t block_count = EstimateGrowth(*file, *inode, begin, begin + size);
+  const int64_t max_block_count =
+      static_cast<int64_t>(inode->block_count) + GetBufferedGrowth(*file) + block_count;
+  // A file without a name is charged to no project, but must fit in the last one that it had.
+  bool is_charged = false;
+  const std::shared_ptr<const UnnamedFile> unnamed = node.files.FindUnnamedFile(file->id);
+  if (unnamed) {
+    co_await RecordQuotaProject(node, session, file->id, unnamed->directory);
+  } else if (inode->link_count > 0) {
+    CO_ASSIGN_OR_RETURN(is_charged, co_await UpdateQuotaProject(session, *file, *inode));
+  }
   if (block_count <= 0 || !file->quota_project || !HasQuota(session, file->quota_project)) {
     co_return nullptr;
   }
   const ProjectId project = *file->quota_project;
-  const auto commit_writes = [&] {
-    return CommitSelectedWrites(
-        node, session, [project](const File& other) { return HasChargedWrites(other, project); });
-  };
-  const auto admit_blocks = [&](int64_t count) {
-    return node.quotas.AdmitWrite(
-        session, project, count,
-        inode->link_count == 0 ? static_cast<int64_t>(inode->block_count) + buffered_count : 0,
-        commit_writes);
-  };
-  const Result<QuotaGate::Admission> admission = co_await admit_blocks(block_count);
-  // `block_count` assumes that the holes of a sparse file are in the range of this write.
-  if (!HasErrorCode(admission, EDQUOT) || file->IsUnstored() ||
-      begin / kBlockSize >= GetBlockCount(file_size)) {
-    co_return admission;
+  if (is_charged) {
+    node.uncharged_files.erase(file->id);
+  } else {
+    node.uncharged_files[file->id] = {file, unnamed != nullptr, max_block_count - block_count};
   }
-  CO_ASSIGN_OR_RETURN(const uint64_t hole_count,
-                      co_await CountHoleBlocks(node, session, file->id, begin / kBlockSize,
-                                               GetBlockCount(begin + size)));
-  if (std::cmp_greater_equal(hole_count, block_count)) {
-    co_return admission;
+  Result<QuotaGate::Admission> admission =
+      co_await AdmitBlocks(node, session, project, block_count, is_charged);
+  // The estimate assumes that the holes of a sparse file are in the range of this write.
+  const bool may_overwrite = !file->IsUnstored() && begin / kBlockSize < GetBlockCount(file_size);
+  if (HasErrorCode(admission, EDQUOT) && (may_overwrite || !is_charged)) {
+    CO_RETURN_IF_ERROR(is_charged ? Status()
+                                  : co_await RefreshUnchargedFiles(node, session, project));
+    uint64_t hole_count = block_count;
+    if (may_overwrite) {
+      CO_ASSIGN_OR_RETURN(hole_count,
+                          co_await CountHoleBlocks(node, session, file->id, begin / kBlockSize,
+                                                   GetBlockCount(begin + size)));
+    }
+    admission =
+        co_await AdmitBlocks(node, session, project,
+                             std::min(block_count, static_cast<int64_t>(hole_count)), is_charged);
   }
-  co_return co_await admit_blocks(static_cast<int64_t>(hole_count));
+  if (const auto entry = node.uncharged_files.find(file->id);
+      admission && entry != node.uncharged_files.end()) {
+    entry->second.block_count += block_count;
+  }
+  co_return admission;
 }
 
-Task<> RetainQuotaProject(Node& node, Session& session, InodeId id, InodeId directory) {
-  const std::shared_ptr<File> file = node.files.FindFile(id);
-  if (file && !file->quota_project && HasQuota(session)) {
-    file->quota_project = (co_await FindChargedProject(session, directory)).value_or(std::nullopt);
+Task<Result<bool>> UpdateQuotaProject(Session& session, File& file, const Inode& inode) {
+  if (!HasCountedProject(session)) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
+  file.quota_project = project ? project : file.quota_project;
+  co_return project.has_value();
+}
+
+Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId directory) {
+  if (const std::shared_ptr<File> file = node.files.FindFile(id);
+      file && HasCountedProject(session)) {
+    const auto project = (co_await FindChargedProject(session, directory)).value_or(std::nullopt);
+    file->quota_project = project ? project : file->quota_project;
   }
 }
 
-Task<Status> TransferStoredProjects(Node& node, Session& session, InodeId directory,
-                                    ProjectId project) {
-  const auto transfer_file = [&](InodeId id, const Inode& /*inode*/) {
-    return StoreFileProject(session, id, project);
-  };
-  TreeCount count;
-  co_return co_await CountLiveTree(node, session, directory, transfer_file, count);
+Task<> TransferStoredProjects(Node& node, Session& session, InodeId directory) {
+  const auto finished = std::make_shared<Event>(node.volume.GetRuntime());
+  session.GetChannel().GetTasks().Spawn(RunTreeTransfer(node, session, directory, finished));
+  co_await finished->WaitFor(kTreeWalkTimeout);
 }
 
 Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space) {
@@ -194,54 +328,70 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
   CO_ASSIGN_OR_RETURN(const auto from, co_await FindChargedProject(session_, source));
   CO_ASSIGN_OR_RETURN(const auto to, co_await FindChargedProject(session_, target));
   const CatalogPointer catalog = session_.GetCoverage().GetCatalog();
-  const auto is_counted = [&](ProjectId project) {
-    return catalog->GetMarkEpoch(project, transaction.GetEpoch()) != 0;
+  const auto is_counted = [&](std::optional<ProjectId> project) {
+    const ProjectEntry* const entry = project ? catalog->FindProject(*project) : nullptr;
+    return entry != nullptr && entry->HasUsage();
   };
-  if (!catalog || !from || !to || from == to || (!is_counted(*from) && !is_counted(*to))) {
+  if (!catalog || from == to || (!is_counted(from) && !is_counted(to))) {
     co_return Status();
   }
   const auto tree = trees_.find(id);
   if (tree == trees_.end()) {
     missing_tree_ = id;
+    count_timeout_ = to && HasQuota(session_, to)
+                         ? std::max(kTreeWalkTimeout, node_.volume.GetTiming().lease_period / 2)
+                         : kTreeWalkTimeout;
     co_return MakeError(ErrorKind::kLockHeld);
   }
-  transaction.GetAllocationLog().moved_usage[*from] += -tree->second.count.usage;
-  transaction.GetAllocationLog().moved_usage[*to] += tree->second.count.usage;
+  if (from) {
+    transaction.GetAllocationLog().moved_usage[*from] += -tree->second.count.usage;
+  }
+  if (to) {
+    transaction.GetAllocationLog().moved_usage[*to] += tree->second.count.usage;
+    // These files are charged after the commit. The commit hook admits the others beside them.
+    Usage stored_usage;
+    for (const auto& [project, usage] : tree->second.stored_usage) {
+      stored_usage += project != to || !from ? usage : Usage();
+    }
+    CO_ASSIGN_OR_RETURN(QuotaGate::Admission admission,
+                        co_await node_.quotas.AdmitEntry(session_, *to, stored_usage));
+    transaction.OnEnd([admission](Transaction::AttemptResult) mutable { admission.reset(); });
+  }
   CountBranch("quota.directory_transferred");
-  transfers_.push_back({id, *from, *to, transaction.GetEpoch()});
+  transfers_.push_back({id, from, to, transaction.GetEpoch()});
   co_return Status();
 }
 
 Task<Status> DirectoryTransfers::CountMissingTree() {
   const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
   CountedTree& tree = trees_[id];
-  const auto add_file = [&](InodeId file, const Inode& /*inode*/) -> Task<Status> {
-    tree.stored_project_files.push_back(file);
+  const auto add_file = [&](const StoredProjectFile& file) -> Task<Status> {
+    tree.stored_usage[file.project] += file.usage;
     co_return Status();
   };
-  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count);
+  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, count_timeout_);
 }
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {
-  constexpr size_t kConcurrency = 16;
   // The cut makes every node forget the ancestors that it knows.
   CO_RETURN_IF_ERROR(co_await session_.GetRunner().GetEpochGate().EndEpoch(transfer.epoch));
   const CountedTree& tree = trees_.at(transfer.directory);
-  if (!tree.count.is_partial) {
-    co_return co_await ForEachConcurrently(
-        tree.stored_project_files, kConcurrency,
-        [&](InodeId id) { return StoreFileProject(session_, id, transfer.target); });
+  if (transfer.target && (tree.count.is_partial || !tree.stored_usage.empty())) {
+    co_await TransferStoredProjects(node_, session_, transfer.directory);
   }
-  CO_RETURN_IF_ERROR(co_await RequestProjectRecount(node_, session_, transfer.source));
-  co_return co_await RequestProjectRecount(node_, session_, transfer.target);
+  for (const std::optional<ProjectId> project : {transfer.source, transfer.target}) {
+    if (project && tree.count.is_partial) {
+      CO_RETURN_IF_ERROR(co_await RequestProjectRecount(node_, session_, *project));
+    }
+  }
+  co_return Status();
 }
 
 Task<> DirectoryTransfers::FinishTransfers() {
   for (const Transfer& transfer : transfers_) {
     if (const Status status = co_await FinishTransfer(transfer); !status) {
-      spdlog::warn("projects {} and {} may need `project recount` after a move of directory {}: {}",
-                   transfer.source, transfer.target, transfer.directory.block,
-                   status.error().ToString());
+      spdlog::warn("the usage below directory {} follows its move only with a recount: {}",
+                   transfer.directory.block, status.error().ToString());
     }
   }
 }

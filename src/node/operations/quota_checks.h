@@ -15,22 +15,25 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                   std::shared_ptr<File> file,
                                                   std::optional<uint64_t> offset, size_t size);
 
-// Follows the unlink of the inode `id` from `directory`. An orphan does not know its project, whose
-// quota must still limit the writes through this node's handles.
-Task<> RetainQuotaProject(Node& node, Session& session, InodeId id, InodeId directory);
+// An orphan does not know its project, whose quota must still limit the writes through this node's
+// handles. So each of these sets File::quota_project, unless the project is unknown. This one is
+// for a linked `inode`, and returns whether a project is charged for it.
+Task<Result<bool>> UpdateQuotaProject(Session& session, File& file, const Inode& inode);
+// For the file `id`, if it is open, which is created in `directory` or has been unlinked from it.
+Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId directory);
 
-// Charges the files below `directory` that satisfy HasStoredProject to `project`. Stops after about
-// 100,000 files.
-Task<Status> TransferStoredProjects(Node& node, Session& session, InodeId directory,
-                                    ProjectId project);
+// Follows the cut after `directory` has changed its project. Charges the files below it that
+// satisfy HasStoredProject to the new one, which continues in the background after a short wait.
+Task<> TransferStoredProjects(Node& node, Session& session, InodeId directory);
 
 // Reduces `space` to the quota of the project that contains the inode `id`, if it has one.
 Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space);
 
-// Follows the removal of a whole tree from `directory`. A failure is only logged.
+// Starts a recount of the project of `directory`, from which a whole tree has been removed.
 Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory);
 
-// Transfers the usage of the directories that one rename moves between projects.
+// Admits the directories that one rename moves between projects, and transfers their usage. That
+// misses concurrent changes below them, so Quotas::PrepareCommit also requests recounts.
 class DirectoryTransfers {
  public:
   DirectoryTransfers(Node& node, Session& session) : node_(node), session_(session) {}
@@ -41,18 +44,20 @@ class DirectoryTransfers {
   Task<Status> AddMove(Transaction& transaction, InodeId id, InodeId source, InodeId target);
   [[nodiscard]] bool HasMissingTree() const { return missing_tree_.has_value(); }
   Task<Status> CountMissingTree();
-  // Follows the commit. A failure leaves the usage inexact, and is only logged.
+  // Follows the commit. A failure is only logged.
   Task<> FinishTransfers();
 
  private:
   struct CountedTree {
     TreeCount count;
-    std::vector<InodeId> stored_project_files;
+    // By project: the files that satisfy HasStoredProject.
+    UsageChanges stored_usage;
   };
   struct Transfer {
     InodeId directory;
-    ProjectId source = kVolumeProject;
-    ProjectId target = kVolumeProject;
+    // Nothing stands for a removed tree.
+    std::optional<ProjectId> source;
+    std::optional<ProjectId> target;
     uint32_t epoch = 0;
   };
 
@@ -62,6 +67,7 @@ class DirectoryTransfers {
   Session& session_;
   std::map<InodeId, CountedTree> trees_;
   std::optional<InodeId> missing_tree_;
+  Duration count_timeout_{};
   std::vector<Transfer> transfers_;
 };
 

@@ -3,6 +3,7 @@
 #include "node/operations/call.h"
 #include "node/operations/path_operations.h"
 #include "node/operations/project_root.h"
+#include "node/projects/catalog_limits.h"
 #include "node/projects/snapshot_changes.h"
 #include "node/volume/backoff.h"
 
@@ -102,47 +103,24 @@ Task<Status> ChangeHold(Node& node, Session& session, const Credentials& caller,
         CO_ASSIGN_OR_RETURN(SnapshotEntry entry,
                             GetCompleteSnapshot(node, catalog, root, request.name));
         bool& is_held = request.kind == HoldKind::kUser ? entry.is_held : entry.is_send_base;
-        co_return std::exchange(is_held, request.is_held) == request.is_held
-            ? Status()
-            : co_await editor.PutSnapshot(std::move(entry));
+        if (std::exchange(is_held, request.is_held) == request.is_held) {
+          co_return Status();
+        }
+        if (request.is_held && request.kind == HoldKind::kUser) {
+          CO_RETURN_IF_ERROR(CheckCatalogLimits(node.volume.GetSuperblock(), catalog, entry));
+        }
+        co_return co_await editor.PutSnapshot(std::move(entry));
       });
-}
-
-// One more of each kind exists between a creation and the expiry that follows it.
-size_t GetPeakSnapshotCount(Schedule schedule) {
-  const auto get_count = [](size_t keep_count) { return keep_count > 0 ? keep_count + 1 : 0; };
-  return get_count(schedule.keep_hourly) + get_count(schedule.keep_daily);
-}
-
-// A snapshot expires only after the creation of its successor, so all schedules stop at a limit.
-Status CheckScheduleFits(const Catalog& catalog, InodeId root, Schedule schedule) {
-  size_t snapshot_count = GetPeakSnapshotCount(schedule);
-  for (const ProjectEntry& other : catalog.GetProjects()) {
-    if (other.root != root) {
-      snapshot_count += GetPeakSnapshotCount({other.keep_hourly, other.keep_daily});
-      schedule = {std::max(schedule.keep_hourly, other.keep_hourly),
-                  std::max(schedule.keep_daily, other.keep_daily)};
-    }
-  }
-  const size_t epoch_count = GetPeakSnapshotCount(schedule);
-  if (snapshot_count > kMaxSnapshotCount || epoch_count > kMaxSnapshotEpochCount) {
-    return MakeError(ENOSPC,
-                     "the schedules of all projects would need {} snapshots of {} instants; the "
-                     "limits are {} and {}",
-                     snapshot_count, epoch_count, kMaxSnapshotCount, kMaxSnapshotEpochCount);
-  }
-  return {};
 }
 
 Task<Status> ChangeSchedule(Node& node, Session& session, const Credentials& caller, InodeId root,
                             Schedule schedule) {
-  if (GetPeakSnapshotCount(schedule) > kMaxSnapshotEpochCount) {
+  if (GetPeakSnapshotCount(schedule.keep_hourly) + GetPeakSnapshotCount(schedule.keep_daily) >
+      kMaxSnapshotEpochCount) {
     co_return MakeError(EINVAL, "a schedule can keep {} snapshots in all; got {} and {}",
                         kMaxSnapshotEpochCount - 2, schedule.keep_hourly, schedule.keep_daily);
   }
   CO_RETURN_IF_ERROR(co_await CheckProjectOwner(session, caller, root));
-  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
-  CO_RETURN_IF_ERROR(CheckScheduleFits(*catalog, root, schedule));
   CO_RETURN_IF_ERROR(co_await CheckSnapshotDirectoryIsFree(node, session, root));
   const auto edit = [&](ProjectEntry& entry) {
     entry.keep_hourly = schedule.keep_hourly;

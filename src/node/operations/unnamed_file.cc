@@ -12,6 +12,7 @@
 #include "node/inode/permissions.h"
 #include "node/operations/call.h"
 #include "node/operations/path_operations.h"
+#include "node/operations/quota_checks.h"
 #include "node/operations/root_reserve.h"
 
 namespace diskbound {
@@ -48,6 +49,7 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
                                                 .umask = caller.umask});
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
+  co_await RecordQuotaProject(node, session, id, directory);
   node.locks.Adopt(session, file, std::move(inode));
   file->buffer->GetLockedInode().SetUnstored(
       std::make_unique<UnstoredInode>(session, id, unnamed, acl));

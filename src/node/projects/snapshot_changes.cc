@@ -1,7 +1,6 @@
 #include "node/projects/snapshot_changes.h"
 
-#include <set>
-
+#include "node/projects/catalog_limits.h"
 #include "node/space/bitmap.h"
 #include "node/versions/retention_list.h"
 
@@ -11,23 +10,6 @@ namespace {
 bool HasEntry(const Catalog& catalog, const SnapshotEntry& entry) {
   const SnapshotEntry* const current = catalog.FindSnapshot(entry.index);
   return current != nullptr && *current == entry;
-}
-
-Status CheckSnapshotLimits(const Catalog& catalog, uint32_t epoch) {
-  std::set<uint32_t> epochs = {epoch};
-  for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
-    if (entry.state != SnapshotState::kDeleting) {
-      epochs.insert(entry.epoch);
-    }
-  }
-  if (epochs.size() > kMaxSnapshotEpochCount) {
-    return MakeError(ENOSPC, "the volume has snapshots of {} instants, which is the limit",
-                     kMaxSnapshotEpochCount);
-  }
-  if (catalog.GetSnapshots().size() >= kMaxSnapshotCount) {
-    return MakeError(ENOSPC, "the volume has {} snapshots, which is the limit", kMaxSnapshotCount);
-  }
-  return {};
 }
 
 // At random, so that the descriptor of a deleted snapshot rarely meets a new one.
@@ -88,7 +70,6 @@ Task<Result<SnapshotEntry>> BeginSnapshot(Session& session, CatalogReader& reade
       }
       co_return co_await MarkSnapshotAsDeleting(transaction, editor, *existing);
     }
-    CO_RETURN_IF_ERROR(CheckSnapshotLimits(catalog, transaction.GetEpoch()));
     SnapshotEntry entry = {.index = ChooseSnapshotIndex(runtime, catalog),
                            .project = project->id,
                            .epoch = transaction.GetEpoch(),
@@ -96,6 +77,7 @@ Task<Result<SnapshotEntry>> BeginSnapshot(Session& session, CatalogReader& reade
                            .origin = request.origin,
                            .creation_time = runtime.GetWallTime(),
                            .name = request.name};
+    CO_RETURN_IF_ERROR(CheckCatalogLimits(session.GetVolume().GetSuperblock(), catalog, entry));
     CO_ASSIGN_OR_RETURN(entry.retention, co_await session.GetAllocator().AllocateRecordBlock(
                                              transaction, ReserveAccess::kNone));
     InitializeRetention(transaction, entry.retention);

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "base/coverage.h"
-
 namespace diskbound {
 namespace {
 
@@ -22,11 +20,11 @@ bool MayChangeUsage(const InodeChange& change) {
                                HasStoredProject(before) != HasStoredProject(after)));
 }
 
-// Whether a user has created the inode or moved it. An unlink or a recount must not be refused.
+// Whether a user has created, linked or moved the inode. An unlink or a recount is never refused.
 bool EntersDirectory(const InodeChange& change) {
-  return change.after.link_count == 1 &&
-         (change.before.link_count == 0 ||
-          (change.before.link_count == 1 && change.before.parent != change.after.parent));
+  const auto& [id, before, after] = change;
+  return after.link_count > before.link_count ||
+         (after.link_count == before.link_count && before.parent != after.parent);
 }
 
 std::vector<InodeChange> ListUsageChanges(const Transaction& transaction) {
@@ -46,28 +44,98 @@ std::vector<InodeChange> ListUsageChanges(const Transaction& transaction) {
   return changes;
 }
 
-// Adds the usage of `inode`, or subtracts it. Returns its project.
-Task<Result<std::optional<ProjectId>>> ChargeInode(Session& session, InodeId id, const Inode& inode,
-                                                   bool subtracts, UsageChanges& changes) {
-  const Usage usage = GetChargedUsage(id, inode);
-  if (usage == Usage()) {
-    co_return std::nullopt;
+// As ProjectResolver::FindEnclosingProject.
+Task<Result<std::optional<ProjectId>>> ResolveProject(Session& session, InodeId directory) {
+  const CatalogPointer catalog = session.GetCoverage().GetCatalog();
+  if (!catalog || catalog->GetProjects().empty()) {
+    co_return catalog ? kVolumeProject : kAllProjects;
   }
-  CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
-  if (project) {
-    changes[*project] += subtracts ? -usage : usage;
-  }
-  co_return project;
+  co_return co_await session.GetCoverage().FindEnclosingProject(directory);
 }
+
+// What one attempt does to the projects.
+class UsagePlan {
+ public:
+  UsagePlan(Session& session, Transaction& transaction)
+      : changes(std::move(transaction.GetAllocationLog().moved_usage)),
+        session_(session),
+        transaction_(transaction) {}
+
+  Task<Status> AddChange(const InodeChange& change) {
+    const auto& [id, before, after] = change;
+    CO_ASSIGN_OR_RETURN(const auto source, co_await FindProject(id, before));
+    CO_ASSIGN_OR_RETURN(const auto target, co_await FindProject(id, after));
+    // What is below a directory changes its project too, while other nodes may change it.
+    const bool moves_tree = S_ISDIR(before.mode) && before.link_count > 0 && source != target &&
+                            (after.link_count > 0 || after.is_removed_tree);
+    for (const std::optional<ProjectId> project : {source, target}) {
+      if (project == kAllProjects || (project && moves_tree)) {
+        inexact_projects.insert(*project);
+      }
+    }
+    if (source && HasStoredProject(before)) {
+      CO_RETURN_IF_ERROR(co_await CheckStoredProject(*source, target != source));
+    }
+    if (source) {
+      changes[*source] += -GetChargedUsage(id, before);
+    }
+    if (target) {
+      changes[*target] += GetChargedUsage(id, after);
+    }
+    if (target && EntersDirectory(change) && !transaction_.GetRemovedTree()) {
+      entered_projects.insert(*target);
+    }
+    co_return Status();
+  }
+
+  UsageChanges changes;
+  std::set<ProjectId> entered_projects;
+  // May contain kAllProjects.
+  std::set<ProjectId> inexact_projects;
+
+ private:
+  // Returns nothing if `inode` is not charged.
+  Task<Result<std::optional<ProjectId>>> FindProject(InodeId id, const Inode& inode) {
+    if (GetChargedUsage(id, inode) == Usage()) {
+      co_return std::nullopt;
+    }
+    if (HasStoredProject(inode)) {
+      co_return inode.project;
+    }
+    co_return co_await ResolveProject(session_, inode.parent);
+  }
+
+  // For a change of a file that stores `project`, whose last count has omitted the file if it had
+  // no link there. A changed entry in a removed tree is a sign of that. With `leaves_project`, so
+  // is the lack of a changed entry in `project`.
+  Task<Status> CheckStoredProject(ProjectId project, bool leaves_project) {
+    std::set<InodeId> directories;
+    transaction_.VisitRecords([&](const RecordChange& record) {
+      if (record.directory != InodeId()) {
+        directories.insert(record.directory);
+      }
+    });
+    std::set<std::optional<ProjectId>> projects;
+    for (const InodeId directory : directories) {
+      CO_ASSIGN_OR_RETURN(const auto enclosing, co_await ResolveProject(session_, directory));
+      projects.insert(enclosing);
+    }
+    if (transaction_.GetRemovedTree() || projects.contains(std::nullopt) ||
+        (leaves_project && !projects.empty() && !projects.contains(project))) {
+      inexact_projects.insert(project);
+    }
+    co_return Status();
+  }
+
+  Session& session_;
+  Transaction& transaction_;
+};
 
 }  // namespace
 
 Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, InodeId directory) {
-  const CatalogPointer catalog = session.GetCoverage().GetCatalog();
-  if (!catalog || catalog->GetProjects().empty()) {
-    co_return catalog ? std::optional(kVolumeProject) : std::nullopt;
-  }
-  co_return co_await session.GetCoverage().FindEnclosingProject(directory);
+  CO_ASSIGN_OR_RETURN(const auto project, co_await ResolveProject(session, directory));
+  co_return project == kAllProjects ? std::nullopt : project;
 }
 
 Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, const Inode& inode) {
@@ -84,49 +152,49 @@ bool HasQuota(Session& session, std::optional<ProjectId> project) {
          });
 }
 
+bool HasCountedProject(Session& session) {
+  const CatalogPointer catalog = session.GetCoverage().GetCatalog();
+  return catalog && std::ranges::any_of(catalog->GetProjects(), &ProjectEntry::HasUsage);
+}
+
 Quotas::SessionState& Quotas::GetState(Session& session) {
-  return states_.try_emplace(&session, session).first->second;
+  return states_.try_emplace(&session, session, requests_).first->second;
 }
 
 Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
   const CatalogPointer catalog = session.GetCoverage().GetCatalog();
   // The catalog is damaged.
   if (!catalog) {
-    CountBranch("quota.change_dropped");
+    if (!ListUsageChanges(transaction).empty()) {
+      requests_.DeferRequestOnCommit(transaction, kAllProjects);
+    }
     co_return Status();
   }
-  if (!transaction.IsCharged() ||
-      std::ranges::none_of(catalog->GetProjects(), &ProjectEntry::HasUsage)) {
+  if (!transaction.IsCharged() || !HasCountedProject(session)) {
     co_return Status();
   }
-  UsageChanges changes = std::move(transaction.GetAllocationLog().moved_usage);
-  std::set<ProjectId> entered_projects;
+  UsagePlan plan(session, transaction);
   for (const InodeChange& change : ListUsageChanges(transaction)) {
-    CO_ASSIGN_OR_RETURN(const auto project, co_await ChargeInode(session, change.id, change.after,
-                                                                 /*subtracts=*/false, changes));
-    // The recount that follows the removal of a tree omits the files that have no link outside it.
-    if (transaction.GetRemovedTree() && !project) {
-      continue;
-    }
-    CO_RETURN_IF_ERROR(
-        co_await ChargeInode(session, change.id, change.before, /*subtracts=*/true, changes));
-    if (project && EntersDirectory(change)) {
-      entered_projects.insert(*project);
+    CO_RETURN_IF_ERROR(co_await plan.AddChange(change));
+  }
+  std::vector<QuotaGate::Admission> admissions;
+  for (const ProjectId project : plan.entered_projects) {
+    CO_ASSIGN_OR_RETURN(admissions.emplace_back(),
+                        co_await AdmitEntry(session, project, plan.changes[project]));
+  }
+  for (const ProjectId project : plan.inexact_projects) {
+    // The usual cause of an unknown project is a stale record, with which the attempt fails.
+    if (project == kAllProjects) {
+      requests_.DeferRequestOnCommit(transaction, project);
+    } else {
+      CO_RETURN_IF_ERROR(requests_.RequireRequest(session, transaction, project));
     }
   }
+  UsageChanges& changes = plan.changes;
   if (changes.empty()) {
     co_return Status();
   }
   SessionState& state = GetState(session);
-  std::vector<QuotaGate::Admission> admissions;
-  for (const ProjectId project : entered_projects) {
-    if (const Usage change = changes[project];
-        HasQuota(session, project) && (change.block_count > 0 || change.inode_count > 0)) {
-      const QuotaGate::BufferedWrites writes = {std::bind_front(count_buffered_blocks_, project)};
-      CO_ASSIGN_OR_RETURN(admissions.emplace_back(),
-                          co_await state.gate.AdmitChange(project, change, writes));
-    }
-  }
   transaction.OnEnd([&gate = state.gate, changes, admissions = std::move(admissions)](
                         Transaction::AttemptResult result) mutable {
     admissions.clear();
@@ -136,6 +204,15 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
     }
   });
   co_return co_await state.ledger.RecordChanges(transaction, *catalog, std::move(changes));
+}
+
+Task<Result<QuotaGate::Admission>> Quotas::AdmitEntry(Session& session, ProjectId project,
+                                                      Usage growth) {
+  if (!HasQuota(session, project) || (growth.block_count <= 0 && growth.inode_count <= 0)) {
+    co_return nullptr;
+  }
+  const QuotaGate::BufferedWrites writes = {std::bind_front(count_buffered_blocks_, project)};
+  co_return co_await GetState(session).gate.AdmitChange(project, growth, writes);
 }
 
 Task<Result<QuotaGate::Admission>> Quotas::AdmitWrite(Session& session, ProjectId project,

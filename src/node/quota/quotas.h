@@ -6,8 +6,8 @@
 
 namespace diskbound {
 
-// Returns the project that the entries of `directory` are charged to, or nothing if that is
-// unknown. Sends no command on a volume without projects.
+// Returns the project that the entries of `directory` are charged to, or nothing if that is unknown
+// or the directory is in a removed tree. Sends no command on a volume without projects.
 Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, InodeId directory);
 // Likewise for a linked `inode`.
 Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, const Inode& inode);
@@ -15,16 +15,23 @@ Task<Result<std::optional<ProjectId>>> FindChargedProject(Session& session, cons
 // Whether the catalog of this node's epoch has a limit for `project`, or without one for any.
 bool HasQuota(Session& session, std::optional<ProjectId> project = std::nullopt);
 
+// Whether that catalog has a project whose usage is kept.
+bool HasCountedProject(Session& session);
+
 class Quotas {
  public:
   // The function returns QuotaGate::BufferedWrites::count_blocks for a project.
-  explicit Quotas(std::function<int64_t(ProjectId)> count_buffered_blocks)
-      : count_buffered_blocks_(std::move(count_buffered_blocks)) {}
+  Quotas(RecountRequests& requests, std::function<int64_t(ProjectId)> count_buffered_blocks)
+      : requests_(requests), count_buffered_blocks_(std::move(count_buffered_blocks)) {}
 
   // The last commit hook. Fails with EDQUOT if an inode enters a project that has no room for it.
-  // The growth of a file has been admitted by its write.
+  // The growth of a file has been admitted by its write. Requests a recount of each project whose
+  // usage the transaction may leave inexact.
   Task<Status> PrepareCommit(Session& session, Transaction& transaction);
 
+  // For a transaction whose commit brings `growth` into `project`. The result must exist until the
+  // attempt has ended.
+  Task<Result<QuotaGate::Admission>> AdmitEntry(Session& session, ProjectId project, Usage growth);
   // For a write that adds `block_count` blocks. `commit_writes` commits the project's buffers.
   Task<Result<QuotaGate::Admission>> AdmitWrite(Session& session, ProjectId project,
                                                 int64_t block_count, int64_t uncharged_block_count,
@@ -35,7 +42,8 @@ class Quotas {
 
  private:
   struct SessionState {
-    explicit SessionState(Session& session) : ledger(session), gate(session) {}
+    SessionState(Session& session, RecountRequests& requests)
+        : ledger(session, requests), gate(session) {}
 
     UsageLedger ledger;
     QuotaGate gate;
@@ -43,6 +51,7 @@ class Quotas {
 
   SessionState& GetState(Session& session);
 
+  RecountRequests& requests_;
   const std::function<int64_t(ProjectId)> count_buffered_blocks_;
   // The tasks of a revoked session can still run beside those of its successor.
   std::map<const Session*, SessionState> states_;

@@ -10,23 +10,42 @@
 namespace diskbound {
 namespace {
 
-// For a count of `snapshot` that has skipped `damage`. A medium error can be transient, so this
-// fails, and AdoptRecounts repeats the count, until the snapshot is three lease periods old.
-Status AcceptIncompleteCount(const Volume& volume, const SnapshotEntry& snapshot,
-                             const Error& damage) {
-  constexpr int kRetryLeasePeriodCount = 3;
-  const Duration age(volume.GetRuntime().GetWallTime() - snapshot.creation_time);
-  if (std::chrono::abs(age) < volume.GetSuperblock().lease_period * kRetryLeasePeriodCount) {
-    CountBranch("quota.recount_postponed");
-    return tl::unexpected(damage);
-  }
-  CountBranch("quota.change_dropped");
-  spdlog::warn("the usage of project {} omits damaged records, and will need `project recount`: {}",
-               snapshot.project, damage.ToString());
-  return {};
+// ProjectEntry::requested_count_epoch after a count that has satisfied its request. Release 0.4.0
+// left the request, whose value is this only in epoch 0.
+constexpr uint32_t kSatisfiedRequestEpoch = 1;
+
+// The snapshot of a count retains deleted files and copies of records, which may be all that fills
+// the volume.
+Status CheckSpaceForCount(Session& session) {
+  return session.GetAllocator().ExpectsSpace(1) ? Status() : MakeError(ENOSPC);
 }
 
 }  // namespace
+
+void Recounter::StartSession(Session& session) {
+  first_epoch_ = first_epoch_.value_or(session.GetRunner().GetEpochGate().GetEpoch());
+  session.GetChannel().GetTasks().Spawn(ServeRequests(session));
+}
+
+Task<> Recounter::ServeRequests(Session& session) {
+  while (co_await session.GetMembership().WaitForHeartbeat()) {
+    co_await requests_.StoreDeferredRequests(session);
+    const CatalogPointer catalog = session.GetCoverage().GetCatalog();
+    for (const ProjectId id :
+         requests_.TakeSettledRequests(session.GetRunner().GetEpochGate().GetEpoch())) {
+      if (const ProjectEntry* const project = catalog ? catalog->FindProject(id) : nullptr) {
+        SpawnRun(session, project->root);
+      }
+    }
+  }
+}
+
+bool Recounter::MayPredateRequests(const ProjectEntry& project) const {
+  // Release 0.4.0 satisfied a request of epoch 0 in one of the first two epochs.
+  return project.HasUsage() && !project.NeedsRecount() &&
+         (project.requested_count_epoch != kSatisfiedRequestEpoch ||
+          project.count_epoch <= std::min(first_epoch_.value_or(0), 2U));
+}
 
 Task<Status> Recounter::RequestRecount(Session& session, InodeId root, bool only_if_counted) {
   bool is_requested = false;
@@ -70,6 +89,10 @@ void Recounter::AdoptRecounts(Session& session, const Catalog& catalog) {
   const Instant now = volume_.GetRuntime().Now();
   std::map<InodeId, Instant> adoption_times;
   for (const ProjectEntry& project : catalog.GetProjects()) {
+    if (MayPredateRequests(project)) {
+      CountBranch("quota.old_count_repeated");
+      requests_.DeferRequest(project.id);
+    }
     if (!project.NeedsRecount() &&
         catalog.FindSnapshot(project.id, kRecountSnapshotName) == nullptr) {
       continue;
@@ -94,7 +117,6 @@ uint64_t Recounter::GetProgress(InodeId root) const {
 Task<> Recounter::RunUntilCounted(Session& session, InodeId root, std::shared_ptr<Run> run) {
   Result<bool> is_done = false;
   while (is_done && (!*is_done || run->has_new_request)) {
-    run->has_new_request = false;
     is_done = co_await RunStep(session, root, *run);
   }
   // EAGAIN and EEXIST: another node is counting. AdoptRecounts repeats the attempt.
@@ -108,20 +130,33 @@ Task<> Recounter::RunUntilCounted(Session& session, InodeId root, std::shared_pt
 }
 
 Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) {
+  const bool has_new_request = std::exchange(run.has_new_request, false);
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
   const ProjectEntry* const project = catalog->FindProject(root);
   if (project == nullptr) {
     co_return true;
   }
+  const bool is_request_open =
+      project->requested_count_epoch > session.GetRunner().GetEpochGate().GetEpoch() + 1;
   const SnapshotEntry* const snapshot = catalog->FindSnapshot(project->id, kRecountSnapshotName);
   if (snapshot != nullptr && snapshot->state == SnapshotState::kComplete) {
-    CO_RETURN_IF_ERROR(co_await (snapshot->epoch < project->count_epoch
-                                     ? DeleteUnchangedSnapshot(session, catalog_, *snapshot)
-                                     : CountSnapshot(session, root, *snapshot, run)));
-    co_return false;
+    run.has_new_request = run.has_new_request || has_new_request;
+    if (snapshot->epoch < project->count_epoch) {
+      CO_RETURN_IF_ERROR(co_await DeleteUnchangedSnapshot(session, catalog_, *snapshot));
+      co_return false;
+    }
+    const Status status = co_await CountSnapshot(session, *project, *snapshot, run);
+    if (HasErrorCode(status, ENOSPC) || (!status && !CheckSpaceForCount(session))) {
+      CountBranch("quota.recount_cancelled");
+      CO_RETURN_IF_ERROR(co_await DeleteUnchangedSnapshot(session, catalog_, *snapshot));
+    }
+    co_return status.map([] { return false; });
   }
-  if (!project->NeedsRecount()) {
+  if (!project->NeedsRecount() || (is_request_open && !has_new_request)) {
     co_return true;
+  }
+  if (is_request_open) {
+    CO_RETURN_IF_ERROR(co_await CloseRecountRequest(session, project->id));
   }
   const SnapshotEntry request = {.origin = SnapshotOrigin::kRecount,
                                  .name = std::string(kRecountSnapshotName)};
@@ -131,14 +166,15 @@ Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) 
   co_return false;
 }
 
-Task<Status> Recounter::CountSnapshot(Session& session, InodeId root, SnapshotEntry snapshot,
-                                      Run& run) {
+Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
+                                      SnapshotEntry snapshot, Run& run) {
   Status damage;
   const TreeSource source = {
       .read_entries = [&](InodeId id) -> Task<Result<std::vector<DirectoryEntry>>> {
         if (session.IsRevoked()) {
           co_return MakeError(ErrorKind::kRevoked);
         }
+        CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
         auto entries = co_await snapshots_.ReadEntries(ToggleSnapshot(id, snapshot));
         if (HasErrorCode(entries, ESTALE)) {
           co_return MakeError(EAGAIN, "the snapshot has been deleted");
@@ -151,29 +187,58 @@ Task<Status> Recounter::CountSnapshot(Session& session, InodeId root, SnapshotEn
         co_return entries;
       },
       .read_inode = [&](InodeId id) -> Task<Result<Inode>> {
+        CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
         Result<Inode> inode =
             co_await ReadValueAtEpoch<Inode>(session.GetReader(), id.GetAddress(), snapshot.epoch);
         damage = IsDamage(inode) ? tl::unexpected(inode.error()) : damage;
         co_return inode;
       }};
   // The transfer of a file from another project is a change after the cut.
-  const auto charge_file = [&](InodeId id, const Inode& inode) -> Task<Status> {
-    if (inode.project != snapshot.project) {
-      co_return co_await StoreFileProject(session, id, snapshot.project);
+  const auto charge_file = [&](const StoredProjectFile& file) -> Task<Status> {
+    if (file.project == project.id) {
+      run.count.usage += file.usage;
+      co_return Status();
     }
-    run.count.usage += GetChargedUsage(id, inode);
-    co_return Status();
+    // Two projects with links to one file would request each other's recount without end.
+    const bool recounts_previous = file.outside_link_count == 0 || project.count_epoch == 0;
+    const Status status =
+        co_await StoreFileProject(session, requests_, file, project.id, recounts_previous);
+    damage = IsDamage(status) ? status : damage;
+    co_return IsDamage(status) ? Status() : status;
   };
   run.count = {};
-  CO_RETURN_IF_ERROR(co_await CountTree(source, root, UINT64_MAX, charge_file, run.count));
+  CO_RETURN_IF_ERROR(co_await CountTree(source, project.root, charge_file, run.count));
   CO_ASSIGN_OR_RETURN(const CatalogPointer counters, co_await catalog_.Read());
   CO_ASSIGN_OR_RETURN(const Usage changes,
                       co_await SumUsageChanges(session.GetReader(), *counters, snapshot.project,
                                                snapshot.epoch + 1, &damage));
-  if (!damage) {
-    CO_RETURN_IF_ERROR(AcceptIncompleteCount(volume_, snapshot, damage.error()));
+  if (damage) {
+    retry_delays_.erase(project.id);
+  } else {
+    CO_RETURN_IF_ERROR(AcceptIncompleteCount(snapshot, damage.error()));
   }
   CountBranch("quota.project_counted");
+  co_return co_await StoreCount(session, snapshot, run.count.usage + -changes);
+}
+
+Status Recounter::AcceptIncompleteCount(const SnapshotEntry& snapshot, const Error& damage) {
+  constexpr int kRetryLeasePeriodCount = 3;
+  constexpr Duration kMaxRetryDelay = std::chrono::hours(24);
+  const Duration timeout = volume_.GetSuperblock().lease_period * kRetryLeasePeriodCount;
+  const Duration age(volume_.GetRuntime().GetWallTime() - snapshot.creation_time);
+  if (std::chrono::abs(age) < timeout) {
+    CountBranch("quota.recount_postponed");
+    return tl::unexpected(damage);
+  }
+  Duration& delay = retry_delays_.try_emplace(snapshot.project, timeout).first->second;
+  delay = std::min(2 * delay, kMaxRetryDelay);
+  requests_.DeferRequest(snapshot.project, delay);
+  spdlog::warn("the usage of project {} omits damaged records until a later recount: {}",
+               snapshot.project, damage.ToString());
+  return {};
+}
+
+Task<Status> Recounter::StoreCount(Session& session, SnapshotEntry snapshot, Usage base_usage) {
   co_return co_await ChangeCatalog(
       session, catalog_,
       [&](Transaction& /*transaction*/, const Catalog& catalog,
@@ -182,13 +247,16 @@ Task<Status> Recounter::CountSnapshot(Session& session, InodeId root, SnapshotEn
         if (current == nullptr || *current != snapshot) {
           co_return Status();
         }
-        const ProjectEntry* const stored = catalog.FindProject(root);
+        const ProjectEntry* const stored = catalog.FindProject(snapshot.project);
         if (stored == nullptr) {
           co_return Status();
         }
         ProjectEntry entry = *stored;
-        entry.base_usage = run.count.usage + -changes;
+        entry.base_usage = base_usage;
         entry.count_epoch = snapshot.epoch + 1;
+        if (!entry.NeedsRecount()) {
+          entry.requested_count_epoch = kSatisfiedRequestEpoch;
+        }
         co_return co_await editor.PutProject(std::move(entry));
       },
       Visibility::kInternal);

@@ -12,8 +12,11 @@ namespace diskbound {
 // as ProjectEntry::base_usage. Any node can continue it, and several may run it at once.
 class Recounter {
  public:
-  Recounter(Volume& volume, CatalogReader& catalog, SnapshotTree& snapshots)
-      : volume_(volume), catalog_(catalog), snapshots_(snapshots) {}
+  Recounter(Volume& volume, CatalogReader& catalog, SnapshotTree& snapshots,
+            RecountRequests& requests)
+      : volume_(volume), catalog_(catalog), snapshots_(snapshots), requests_(requests) {}
+
+  void StartSession(Session& session);
 
   // Requests a recount of the project whose root is `root`, and starts it. With `only_if_counted`,
   // does not wait, and does nothing for a project whose usage is not kept.
@@ -21,7 +24,8 @@ class Recounter {
   // Starts the recount that the project has been marked for, and waits briefly for its end.
   Task<> StartRecount(Session& session, InodeId root);
   // For the node that maintains the catalog: starts the recounts that have waited for a lease
-  // period, because their node may have ended.
+  // period, because their request is open or their node may have ended. Also requests one for each
+  // usage that release 0.4.0 has counted.
   void AdoptRecounts(Session& session, const Catalog& catalog);
 
   // How many inodes this node's walk of the project has counted, or 0.
@@ -33,19 +37,32 @@ class Recounter {
 
     Event finished;
     TreeCount count;
-    // A request has arrived since the catalog was read.
-    bool has_new_request = false;
+    // A request has arrived since the catalog was read. It may be open.
+    bool has_new_request = true;
   };
 
+  // Stores and starts the requests of this node, until the channel is revoked.
+  Task<> ServeRequests(Session& session);
   std::shared_ptr<Run> SpawnRun(Session& session, InodeId root);
   Task<> RunUntilCounted(Session& session, InodeId root, std::shared_ptr<Run> run);
   // Returns whether nothing is left to do.
   Task<Result<bool>> RunStep(Session& session, InodeId root, Run& run);
-  Task<Status> CountSnapshot(Session& session, InodeId root, SnapshotEntry snapshot, Run& run);
+  Task<Status> CountSnapshot(Session& session, ProjectEntry project, SnapshotEntry snapshot,
+                             Run& run);
+  // For a count of `snapshot` that has skipped `damage`. A medium error can be transient, so this
+  // fails, and AdoptRecounts repeats the count, until the snapshot is three lease periods old.
+  Status AcceptIncompleteCount(const SnapshotEntry& snapshot, const Error& damage);
+  Task<Status> StoreCount(Session& session, SnapshotEntry snapshot, Usage base_usage);
+  [[nodiscard]] bool MayPredateRequests(const ProjectEntry& project) const;
 
   Volume& volume_;
   CatalogReader& catalog_;
   SnapshotTree& snapshots_;
+  RecountRequests& requests_;
+  // The epoch in which this node first joined.
+  std::optional<uint32_t> first_epoch_;
+  // By project: the delay after which its last incomplete count is repeated.
+  std::map<ProjectId, Duration> retry_delays_;
   // Both by the project's root.
   std::map<InodeId, std::shared_ptr<Run>> runs_;
   std::map<InodeId, Instant> adoption_times_;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/usage_records.h"
-#include "node/session/session.h"
+#include "node/quota/recount_requests.h"
 
 namespace diskbound {
 
@@ -10,24 +10,40 @@ namespace diskbound {
 struct TreeSource {
   std::function<Task<Result<std::vector<DirectoryEntry>>>(InodeId)> read_entries;
   std::function<Task<Result<Inode>>(InodeId)> read_inode;
+  // The walk stops early once this returns true.
+  std::function<bool()> should_stop = [] { return false; };
 };
 
 struct TreeCount {
   // Without the files that satisfy HasStoredProject.
   Usage usage;
-  // Whether the walk has stopped at its limit.
+  // Whether TreeSource::should_stop has ended the walk.
   bool is_partial = false;
 };
 
-// Gets each file that satisfies HasStoredProject once.
-using StoredProjectVisitor = absl::FunctionRef<Task<Status>(InodeId, const Inode&)>;
+// A file that satisfies HasStoredProject, as a walk has found it.
+struct StoredProjectFile {
+  InodeId id;
+  int64_t change_time = 0;
+  Usage usage;
+  ProjectId project = kVolumeProject;
+  // How many of its links the walk has not found.
+  uint32_t outside_link_count = 0;
+};
 
-// Fills `count`, whose `usage` shows the progress. Stops at the roots of projects, and after about
-// `max_inode_count` inodes. Skips what is damaged or has been removed.
-Task<Status> CountTree(const TreeSource& source, InodeId root, uint64_t max_inode_count,
-                       StoredProjectVisitor visit, TreeCount& count);
+// Gets each such file once.
+using StoredProjectVisitor = absl::FunctionRef<Task<Status>(const StoredProjectFile&)>;
 
-// Charges the live file `id` to `project`, if it satisfies HasStoredProject.
-Task<Status> StoreFileProject(Session& session, InodeId id, ProjectId project);
+// Fills `count`, whose `usage` shows the progress. Stops at the roots of projects. Skips what is
+// damaged or has been removed.
+Task<Status> CountTree(const TreeSource& source, InodeId root, StoredProjectVisitor visit,
+                       TreeCount& count);
+
+// Charges `file` to `project`, unless it may have left that since the walk. With
+// `recounts_previous`, requests a recount of its previous project, whose last count has omitted the
+// file if it had no link there.
+Task<Status> StoreFileProject(Session& session, RecountRequests& requests,
+                              const StoredProjectFile& file, ProjectId project,
+                              bool recounts_previous);
 
 }  // namespace diskbound

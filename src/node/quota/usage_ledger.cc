@@ -88,7 +88,7 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
                                        uint32_t mark_epoch, Usage change) {
   if (session_.GetVolume().GetRuntime().Now() < retry_times_[project]) {
     CountBranch("quota.change_dropped");
-    co_return Status();
+    co_return requests_.RequireRequest(session_, transaction, project);
   }
   Account& account = GetAccount(project);
   // The records that an attempt has read go stale in the mutex's queue. If one of its intents
@@ -122,6 +122,7 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
     const auto journal = co_await session_.GetReader().ReadJournal(counter.owner);
     if (IsDamage(journal)) {
       CountBranch("quota.change_dropped");
+      CO_RETURN_IF_ERROR(requests_.RequireRequest(session_, transaction, project));
     } else {
       CO_RETURN_IF_ERROR(journal);
       counter.total += GetUsageDelta(journal->value, project);
@@ -200,8 +201,8 @@ Task<Status> UsageLedger::LoadUsageBlock(ProjectId project) {
   const Status status = co_await ChangeCatalog(session_, session_.GetCoverage().GetCatalogReader(),
                                                find_or_create, Visibility::kInternal);
   if (IsOutOfBlocks(status) || HasErrorCode(status, ESTALE)) {
-    spdlog::warn("cannot count the usage of project {}, which will need `project recount`: {}",
-                 project, status.error().ToString());
+    spdlog::warn("cannot count the changes of project {}, which will be recounted: {}", project,
+                 status.error().ToString());
     const Volume& volume = session_.GetVolume();
     retry_times_[project] = volume.GetRuntime().Now() + volume.GetTiming().lease_period;
     co_return Status();

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "format/usage_records.h"
-#include "node/session/session.h"
+#include "node/quota/recount_requests.h"
 
 namespace diskbound {
 
@@ -12,11 +12,11 @@ using UsageChanges = std::map<ProjectId, Usage>;
 
 // A change usually goes to the journal's `usage_deltas`, which the commit writes anyway. The first
 // one of a project after a join or a recount, and one that does not fit, goes to the slot's
-// counter. A change is dropped rather than fail its transaction for a damaged counter or a lack of
-// space.
+// counter. With a damaged counter or without space for one, a recount replaces the change.
 class UsageLedger {
  public:
-  explicit UsageLedger(Session& session) : session_(session) {}
+  UsageLedger(Session& session, RecountRequests& requests)
+      : session_(session), requests_(requests) {}
 
   // `catalog` is that of the transaction's epoch. May add a recall, and fail with kUnavailable.
   Task<Status> RecordChanges(Transaction& transaction, const Catalog& catalog,
@@ -52,6 +52,7 @@ class UsageLedger {
   Task<Status> LoadUsageBlock(ProjectId project);
 
   Session& session_;
+  RecountRequests& requests_;
   std::map<ProjectId, Account> accounts_;
   // By key.
   std::map<uint16_t, BlockPointer> blocks_;

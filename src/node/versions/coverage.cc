@@ -82,7 +82,7 @@ Task<Result<ProjectMembership>> Coverage::ResolveInode(InodeId id, const Inode& 
 
 Task<Result<std::optional<ProjectId>>> Coverage::FindEnclosingProject(InodeId id) {
   const std::shared_ptr<ProjectResolver> resolver = resolver_;
-  co_return resolver ? co_await resolver->FindEnclosingProject(id) : std::nullopt;
+  co_return resolver ? co_await resolver->FindEnclosingProject(id) : kAllProjects;
 }
 
 Task<Status> Coverage::PreserveMembership(InodeId id, Inode& inode) {

@@ -1,36 +1,13 @@
 #include "base/coverage.h"
-#include "support/project_fixture.h"
+#include "support/quota_fixture.h"
 
 namespace diskbound {
 namespace {
 
 using namespace std::chrono_literals;
-using project_protocol::UsageState;
 
-class QuotaTest : public ProjectFixture {
+class QuotaTest : public QuotaFixture {
  protected:
-  static std::string MakeData(size_t block_count) {
-    return std::string(block_count * kBlockSize, 'x');
-  }
-
-  void SetQuota(const std::string& project, uint64_t block_count, uint64_t file_count) {
-    CHECK(Run(Projects(second_).SetQuota(root_, GetId(project),
-                                         {true, true, block_count * kBlockSize, file_count})));
-  }
-  // Returns the blocks and the files that `second_` reports, once no recount is pending.
-  std::pair<int, int> ReadUsage(const std::string& path) {
-    const InodeId id = LookUpPath(second_, path).value().id;
-    for (int count = 0; count < 10; ++count, world_.RunFor(kLeasePeriod)) {
-      const auto list = Run(Projects(second_).ListProjects(root_, id, {.includes_usage = true}));
-      if (const auto& project = list.value().projects.at(0);
-          project.usage_state == UsageState::kCounted) {
-        return {project.used_bytes / kBlockSize, project.used_files};
-      }
-    }
-    return {-1, -1};
-  }
-  void ExpectExactCounters() { EXPECT_THAT(CheckVolume().usage_differences, testing::IsEmpty()); }
-
   // Appends to a file without a sync until a write fails.
   static Task<> AppendUntilError(Filesystem& node, EntryName entry, int& error_code) {
     const Credentials caller;
@@ -88,6 +65,8 @@ TEST_P(QuotaTest, MovedDirectoryTakesItsUsageAlong) {
   ASSERT_OK(Run(first_.Link(root_, GetId("p/d/e/file"), GetEntry("p/d/link"))));
   MovePath("p/d", "q/d");
   ASSERT_OK(TryWriteFile(second_, "q/d/e/later", MakeData(1)));
+  EXPECT_EQ(ReadCurrentUsage("p"), std::pair(0, 0));
+  EXPECT_EQ(ReadCurrentUsage("q"), std::pair(11, 4));
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
   EXPECT_EQ(ReadUsage("q"), std::pair(11, 4));
   ExpectExactCounters();

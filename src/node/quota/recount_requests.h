@@ -1,0 +1,51 @@
+// Stores the requests for the recounts that make usages exact again.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/session/session.h"
+
+namespace diskbound {
+
+// A recount satisfies ProjectEntry::requested_count_epoch only if its snapshot contains every
+// commit of the earlier epochs. A request for a future epoch is *open*: the transactions of several
+// epochs share it, and no recount starts until CloseRecountRequest has lowered it.
+class RecountRequests {
+ public:
+  explicit RecountRequests(Volume& volume) : volume_(volume) {}
+
+  // For a `transaction` that may leave the usage of `project` inexact. Unless a stored request
+  // covers its epoch, adds a recall that stores one, and fails with kUnavailable. On a full volume
+  // or with a damaged catalog, the transaction commits first.
+  Status RequireRequest(Session& session, Transaction& transaction, ProjectId project);
+  // Calls DeferRequest if `transaction` commits.
+  void DeferRequestOnCommit(Transaction& transaction, ProjectId project);
+  // Keeps a request in memory, to be stored after `delay`. `project` may be kAllProjects.
+  void DeferRequest(ProjectId project, Duration delay = Duration::zero());
+  // Tries to store those whose time has come.
+  Task<> StoreDeferredRequests(Session& session);
+  // Call after each heartbeat. Returns the projects whose request this node has opened, once an
+  // interval has passed without a cut. So a series of moves is followed by one recount.
+  std::set<ProjectId> TakeSettledRequests(uint32_t epoch);
+
+ private:
+  Task<Status> StoreOpenRequest(Session& session, ProjectId project);
+  Task<Status> StoreRequiredRequest(Session& session, ProjectId project);
+  // Replaces a deferred request for kAllProjects by one for each project.
+  Task<> ExpandDeferredRequest(Session& session);
+
+  Volume& volume_;
+  // By project: when to store its request.
+  std::map<ProjectId, Instant> deferred_times_;
+  std::set<ProjectId> opened_projects_;
+  // The argument of the last TakeSettledRequests, unless a request has been opened since.
+  std::optional<uint32_t> observed_epoch_;
+  // A request could not be stored, so RequireRequest defers the others until this time.
+  Instant retry_time_{};
+};
+
+// Lets a recount of the current epoch satisfy the open request of `project`, if it has one.
+Task<Status> CloseRecountRequest(Session& session, ProjectId project);
+
+}  // namespace diskbound

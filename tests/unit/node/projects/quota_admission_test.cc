@@ -1,0 +1,110 @@
+// The ways in which blocks enter a project without an ordinary write to one of its files.
+#include "support/quota_fixture.h"
+
+namespace diskbound {
+namespace {
+
+class QuotaAdmissionTest : public QuotaFixture {
+ protected:
+  // `p` may have 8 blocks.
+  void MakeLimitedProject() {
+    MakeProjects({"p"});
+    SetQuota("p", 8, 0);
+    // A node applies a limit from its next commit on.
+    MakeDirectories({"outside"});
+  }
+  int LinkPath(const std::string& source, const std::string& target) {
+    return RunForErrno(first_.Link(root_, GetId(source), GetEntry(target)));
+  }
+  int RenamePath(const std::string& source, const std::string& target) {
+    return RunForErrno(
+        first_.Rename(root_, GetEntry(source), GetEntry(target), RenameMode::kReplace));
+  }
+  void ExpectLimit(FileHandle handle) {
+    ASSERT_OK(Run(Append(first_, handle, MakeData(6))));
+    ASSERT_OK(Run(first_.Sync(handle)));
+    EXPECT_EQ(RunForErrno(Append(first_, handle, MakeData(3))), EDQUOT);
+    first_.Release(handle);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, QuotaAdmissionTest, testing::Values(false), GetFencingModeName);
+
+// Bug 2432.
+TEST_P(QuotaAdmissionTest, UnnamedFilesShareTheRestOfTheQuota) {
+  MakeLimitedProject();
+  const auto create = [&] { return Run(first_.CreateUnnamed(root_, GetId("p"), 0644, O_RDWR)); };
+  const OpenedFile file = create().value();
+  const FileHandle other = create().value().handle;
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(6))));
+  EXPECT_EQ(RunForErrno(Append(first_, other, MakeData(3))), EDQUOT);
+  ASSERT_OK(Run(first_.SetAttributes(root_, file.attributes.id, {.size = 2 * kBlockSize})));
+  ASSERT_OK(Run(Append(first_, other, MakeData(3))));
+  ASSERT_OK(Run(first_.Link(root_, file.attributes.id, GetEntry("p/file"))));
+  ASSERT_OK(Run(Append(first_, other, MakeData(3))));
+  EXPECT_EQ(RunForErrno(Append(first_, other, "x")), EDQUOT);
+  first_.Release(other);
+  first_.Release(file.handle);
+  ExpectLimit(create().value().handle);
+}
+
+// Bug 2204.
+TEST_P(QuotaAdmissionTest, FileThatAPeerDeletesKeepsItsQuota) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "p/file", ""));
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  ASSERT_OK(Run(second_.Unlink(root_, GetEntry("p/file"))));
+  ExpectLimit(handle);
+}
+
+// Bug 2204.
+TEST_P(QuotaAdmissionTest, FileThatARenameReplacesKeepsItsQuota) {
+  MakeLimitedProject();
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0644, O_WRONLY)).value();
+  WriteFile("p/new", "");
+  MovePath("p/new", "p/file");
+  ExpectLimit(file.handle);
+}
+
+// Bug 2506.
+TEST_P(QuotaAdmissionTest, DeletedFileShowsTheQuota) {
+  MakeLimitedProject();
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0644, O_WRONLY)).value();
+  RemoveFile("p/file");
+  EXPECT_EQ(Run(first_.GetSpaceStatistics(file.attributes.id)).value().capacity, 8);
+  first_.Release(file.handle);
+}
+
+// Bug 2655.
+TEST_P(QuotaAdmissionTest, EachLinkThatEntersIsAdmittedAndCharged) {
+  MakeLimitedProject();
+  for (const std::string name : {"a", "b", "c"}) {
+    WriteFile("outside/" + name, MakeData(3));
+    ASSERT_EQ(LinkPath("outside/" + name, "outside/link-" + name), 0);
+  }
+  EXPECT_EQ(RenamePath("outside", "p/outside"), EDQUOT);
+  EXPECT_EQ(LinkPath("outside/a", "p/a"), 0);
+  EXPECT_EQ(RenamePath("outside/b", "p/b"), 0);
+  EXPECT_EQ(LinkPath("outside/c", "p/c"), EDQUOT);
+  EXPECT_EQ(RenamePath("outside/c", "p/c"), EDQUOT);
+  // These add nothing to `p`, and take nothing from it.
+  EXPECT_EQ(LinkPath("p/a", "p/second"), 0);
+  EXPECT_EQ(LinkPath("p/a", "outside/third"), 0);
+  EXPECT_EQ(RenamePath("outside/link-b", "p/link"), 0);
+  EXPECT_EQ(ReadUsage("p"), std::pair(6, 2));
+  ExpectExactCounters();
+}
+
+// Bug 2901.
+TEST_P(QuotaAdmissionTest, BufferedOverwriteHidesNoHole) {
+  MakeLimitedProject();
+  WriteFile("p/file", MakeData(8));
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("p/file"), {.size = 9 * kBlockSize - 1})));
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  ASSERT_OK(Run(first_.Write(root_, handle, 0, Bytes(kBlockSize))));
+  EXPECT_EQ(RunForErrno(first_.Write(root_, handle, 8 * kBlockSize, Bytes(1))), EDQUOT);
+  EXPECT_EQ(RunForErrno(Append(first_, handle, "x")), EDQUOT);
+  first_.Release(handle);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -1,0 +1,172 @@
+// Whatever leaves a usage inexact is followed by a recount, without an operator.
+#include "base/coverage.h"
+#include "support/quota_fixture.h"
+
+namespace diskbound {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RecountRequestTest : public QuotaFixture {
+ protected:
+  void MakeTree() {
+    MakeProjects({"p", "q"});
+    MakeDirectories({"p/d"});
+    WriteFile("p/kept", MakeData(1));
+    WriteFile("p/d/file", MakeData(2));
+    world_.RunFor(kLeasePeriod);
+  }
+  // Runs `call` on `first_`, which loses its incarnation once `p` no longer has the entry `d`.
+  void InterruptAfterCommit(Task<Status> call) {
+    const auto run = [](Task<Status> task) -> Task<> { std::ignore = co_await std::move(task); };
+    const SectorNumber sector = GetId("p/d").GetAddress().sector;
+    bool has_intent = false;
+    bool has_committed = false;
+    InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+      plan.is_held = has_committed;
+      const bool is_swap = command.kind == Command::Kind::kCompareAndWrite;
+      has_intent = has_intent || (is_swap && command.sector == sector);
+      has_committed =
+          has_committed ||
+          (has_intent && is_swap &&
+           PeekRecordType(lun_.GetStore().ReadSector(command.sector)) == RecordType::kJournal);
+    });
+    process_.Spawn(run(std::move(call)));
+    world_.RunFor(3 * kLeasePeriod);
+    ASSERT_TRUE(has_committed);
+  }
+  void ExpectUsageAfterRecounts(const std::string& path, int block_count, int file_count) {
+    world_.RunFor(20 * kLeasePeriod);
+    EXPECT_EQ(ReadUsage(path), std::pair(block_count, file_count));
+    ExpectExactCounters();
+  }
+  int SetSchedule(const std::string& project, uint16_t keep_hourly) {
+    return RunForErrno(Projects(first_).SetSchedule(root_, GetId(project), {keep_hourly, 0}));
+  }
+  int CreateSnapshot(const std::string& project, const std::string& name) {
+    return RunForErrno(Projects(first_).CreateSnapshot(root_, GetId(project), {name}));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, RecountRequestTest, testing::Values(false), GetFencingModeName);
+
+// Bug 2408.
+TEST_P(RecountRequestTest, NodeFailsAfterItHasRemovedATree) {
+  MakeTree();
+  const EntryName entry = GetEntry("p/d");
+  InterruptAfterCommit(first_.RemoveTree(root_, entry));
+  ExpectUsageAfterRecounts("p", 1, 1);
+  Heal();
+}
+
+// Bug 2408.
+TEST_P(RecountRequestTest, NodeFailsAfterItHasCreatedAProject) {
+  MakeTree();
+  InterruptAfterCommit(Projects(first_).CreateProject(root_, GetId("p/d")));
+  ExpectUsageAfterRecounts("p", 1, 1);
+  Heal();
+}
+
+// Bug 2408.
+TEST_P(RecountRequestTest, FileGrowsWhileItsDirectoryMoves) {
+  MakeTree();
+  const EntryName source = GetEntry("p/d");
+  const EntryName target = GetEntry("q/d");
+  const SectorNumber sector = GetId("p/d").GetAddress().sector;
+  const FileHandle handle = Run(second_.Open(root_, GetId("p/d/file"), O_WRONLY)).value();
+  // The rename has counted the directory before its first intent.
+  bool is_held = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.kind == Command::Kind::kCompareAndWrite && command.sector == sector &&
+                   !std::exchange(is_held, true);
+  });
+  const auto rename = [&]() -> Task<> {
+    CHECK(co_await first_.Rename(root_, source, target, RenameMode::kReplace));
+  };
+  process_.Spawn(rename());
+  ASSERT_TRUE(world_.RunUntil([&] { return is_held; }, kLeasePeriod));
+  ASSERT_OK(Run(Append(second_, handle, MakeData(3))));
+  ASSERT_OK(Run(second_.Sync(handle)));
+  second_.Release(handle);
+  Heal();
+  ExpectUsageAfterRecounts("q", 5, 2);
+  EXPECT_EQ(ReadUsage("p"), std::pair(1, 1));
+}
+
+TEST_P(RecountRequestTest, MovesShareTheirRequestsAndRecounts) {
+  MakeTree();
+  TakeBranchCounts();
+  for (int round = 0; round < 10; ++round) {
+    MovePath("p/d", "q/d");
+    MovePath("q/d", "p/d");
+  }
+  ExpectUsageAfterRecounts("p", 3, 3);
+  auto counts = TakeBranchCounts();
+  EXPECT_EQ(counts["quota.recount_requested"], 2);
+  EXPECT_EQ(counts["quota.project_counted"], 2);
+}
+
+// Bug 2206.
+TEST_P(RecountRequestTest, AncestorIsUnreadableDuringAWrite) {
+  MakeTree();
+  const SectorNumber sector = GetId("p/d").GetAddress().sector;
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/d/file"), O_WRONLY)).value();
+  // The cut makes the node forget the file's ancestors.
+  TakeSnapshot("q", "s");
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  ASSERT_OK(Run(Append(first_, handle, MakeData(3))));
+  ASSERT_OK(Run(first_.Sync(handle)));
+  first_.Release(handle);
+  Heal();
+  ExpectUsageAfterRecounts("p", 6, 3);
+}
+
+// Bug 2206.
+TEST_P(RecountRequestTest, IncompleteCountIsRepeated) {
+  MakeTree();
+  const SectorNumber sector = GetId("p/d/file").GetAddress().sector;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  EXPECT_EQ(ReadUsage("p"), std::pair(1, 2));
+  Heal();
+  ExpectUsageAfterRecounts("p", 3, 3);
+}
+
+TEST_P(RecountRequestTest, ProjectsThatShareAFileStopRecounting) {
+  MakeTree();
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/d/file"), GetEntry("q/link"))));
+  ASSERT_OK(Run(Projects(first_).CreateProject(root_, GetId("p/d"))));
+  world_.RunFor(20 * kLeasePeriod);
+  TakeBranchCounts();
+  ExpectUsageAfterRecounts("p", 1, 1);
+  EXPECT_EQ(TakeBranchCounts()["quota.project_counted"], 0);
+  EXPECT_EQ(ReadUsage("p/d").first + ReadUsage("q").first, 2);
+}
+
+// Bug 2144.
+TEST_P(RecountRequestTest, ManualSnapshotsLeaveTheShareOfSchedulesAndRecounts) {
+  MakeTree();
+  ASSERT_EQ(SetSchedule("p", 250), 0);
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_EQ(CreateSnapshot("q", std::to_string(index)), 0);
+  }
+  EXPECT_EQ(CreateSnapshot("q", "refused"), ENOSPC);
+  EXPECT_EQ(SetSchedule("p", 251), ENOSPC);
+  world_.RunFor(2 * kLeasePeriod);
+  const std::vector<std::string> names = ListSnapshotNames("p");
+  ASSERT_THAT(names, testing::SizeIs(1));
+  EXPECT_EQ(RunForErrno(Projects(first_).SetHold(
+                root_, GetId("p"),
+                {.name = names[0], .kind = project_protocol::HoldKind::kUser, .is_held = true})),
+            ENOSPC);
+  ASSERT_OK(Run(first_.RemoveTree(root_, GetEntry("p/d"))));
+  EXPECT_EQ(ReadUsage("p"), std::pair(1, 1));
+  EXPECT_EQ(SetSchedule("p", 0), 0);
+  EXPECT_EQ(CreateSnapshot("q", "accepted"), 0);
+}
+
+}  // namespace
+}  // namespace diskbound

@@ -9,3 +9,5 @@ message. Nineteen projects with the manual's example reach that. The command che
 the stop, but would delete snapshots that get no successor.
 
 **Test.** `ProjectAdministrationTest.AllSchedulesTogetherStayWithinTheLimits`.
+
+**Later.** Manual and held snapshots now [leave the schedules' share](bug-2703-catalog-has-no-room-for-quotas.md).

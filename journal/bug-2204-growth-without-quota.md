@@ -11,3 +11,6 @@ first write does not help, because an orphan stores its pin links there.
 not. Recording it at each open would cover them, but add a lookup of ancestors to every open for writing.
 
 **Test.** `QuotaTest.AllocationMustFit` and `FileThatIsDeletedBeforeItsFirstWriteMustFit`.
+
+**Later.** The project is now [recorded at each open for writing](bug-2902-unnamed-file-of-removed-directory.md), which covers a peer's unlink and a replacing rename
+(`QuotaAdmissionTest.FileThatAPeerDeletesKeepsItsQuota` and `FileThatARenameReplacesKeepsItsQuota`). Stores into a mapping [remain open](bug-3120-open-quota-bugs.md).

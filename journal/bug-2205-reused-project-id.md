@@ -11,3 +11,5 @@ counted by default.
 volume instead would make every later commit pay for it.
 
 **Test.** `QuotaTest.NewProjectInheritsNoLinkedFileOfADeletedOne`.
+
+**Later.** The walk no longer has a limit, and continues in the background. It is [not resumed](bug-3120-open-quota-bugs.md) if its node ends first.

@@ -16,3 +16,6 @@ already omitted the comparison of usage after a dropped change. Four more such p
 a damaged ancestor and the damaged journal of a slot's previous owner. The known issues list them.
 
 **Test.** `QuotaTest.RecountOutlastsATransientMediumError`.
+
+**Later.** Each dropped change and each incomplete count now [requests a recount](recount-requests.md), and the simulator omits no comparison
+(`RecountRequestTest.AncestorIsUnreadableDuringAWrite` and `IncompleteCountIsRepeated`).

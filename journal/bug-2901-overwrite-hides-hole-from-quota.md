@@ -1,9 +1,13 @@
-# Bug 2901: a buffered overwrite lets writes into holes skip the quota
+# Bug 2901: a buffered overwrite let writes into holes skip the quota
 
-- **State.** Open.
-- **Found by.** An independent model tester, in release 0.4.0.
-- **Symptom.** A program repeats: `ftruncate` by one page, overwrite the first page, write the new page. The file grows without limit (21 MB under a quota of 4 MB), and no call gives `EDQUOT`. One node, no fault, every run.
-- **Promise.** A project exceeds its quota by at most 1% or one call, and a write that adds blocks gives `EDQUOT` (docs/manual/guarantees.md, Quotas).
-- **Cause.** `GetBufferedGrowth` (node/operations/quota_checks.cc) counts buffered overwrites as growth, up to the number of the file's holes. That is an upper bound, but `AdmitFileWrite` subtracts it from the holes, as if they were filled already. `block_count` is then 0, and the write returns before any check. The overwrite itself is admitted with 0 blocks, because `CountHoleBlocks` finds no hole in its range.
-- **Proposed fix.** Subtract only the blocks that the buffer has been admitted for. Or return early only if the committed inode has no missing blocks, so that `AdmitWrite` otherwise compares the buffered growth with the limit.
-- **Test.** `tests/regression/bug_2901_overwrite_hides_hole_from_quota.py` is an expected failure, and passes with `--control`.
+**Found by** an independent model tester, in release 0.4.0.
+
+**Symptom.** A loop of `ftruncate` by one page, an overwrite and a write of the new page stored 21 MB under a quota of 4 MB.
+
+**Cause.** `AdmitFileWrite` subtracted the buffered growth from the file's holes. That figure is an upper bound, which counts overwrites, so the write seemed to
+add nothing.
+
+**Fix.** `EstimateGrowth` subtracts only a lower bound: the buffered blocks beyond the number that could be overwrites. An append within the last buffered block
+still needs no admission.
+
+**Test.** Case 2901, and `QuotaAdmissionTest.BufferedOverwriteHidesNoHole`.

@@ -27,7 +27,7 @@ def get_free_bytes(root):
     return status.f_bfree * status.f_frsize
 
 
-@register_case("setxattr", "chmod", wrong_result=r"the user has taken \d+ bytes of root's reserve")
+@register_case("setxattr", "chmod")
 def check_reserve_is_only_for_root(cluster, variant):
     (root,) = cluster.start_nodes("node", size="1300M", lease_seconds=20)
     os.mkdir(f"{root}/p")

@@ -114,7 +114,7 @@ Task<Status> StoreTreeProject(Node& node, Session& session, InodeId directory) {
       co_return Status();
     }
     const Status status = co_await StoreFileProject(session, node.recount_requests, file, *project,
-                                                    /*recounts_previous=*/true);
+                                                    /*may_return=*/false);
     co_return IsDamage(status) ? Status() : status;
   };
   CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().WaitUntilOpen());

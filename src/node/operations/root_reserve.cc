@@ -30,6 +30,32 @@ std::optional<uint64_t> GetRequiredBlockCount(Node& node, Session& session,
   return reserve + block_count;
 }
 
+// Like GetRequiredBlockCount, but also returns nothing if `caller` can have the blocks now.
+std::optional<uint64_t> FindShortage(Node& node, Session& session, const Credentials& caller,
+                                     uint64_t block_count) {
+  const std::optional<uint64_t> required_count =
+      GetRequiredBlockCount(node, session, caller, block_count);
+  const bool is_short =
+      required_count &&
+      session.GetAllocator().GetSummary().available_block_count < *required_count &&
+      !HasCapability(caller, CAP_SYS_RESOURCE);
+  return is_short ? required_count : std::nullopt;
+}
+
+// Whether an existing inode gets its first extended attribute or ACL.
+bool AddsAttributeBlock(const Transaction& transaction) {
+  bool adds_block = false;
+  transaction.VisitRecords([&](const RecordChange& record) {
+    const std::optional<Inode> before = DecodeBody<Inode>(record.GetOldBody());
+    const std::optional<Inode> after = DecodeBody<Inode>(record.GetNewBody());
+    for (const auto field : {&Inode::extended_attributes, &Inode::access_control_list}) {
+      adds_block |= before && after && ((*before).*field).block == kNoBlock &&
+                    ((*after).*field).block != kNoBlock;
+    }
+  });
+  return adds_block;
+}
+
 // Returns true once the available space has not grown for several grace periods, each at least a
 // heartbeat interval long, in which no node was being recovered. Returns false once `wait_ended`
 // is set or the call is cancelled.
@@ -99,15 +125,29 @@ uint64_t GetRootReserveSize(uint64_t capacity) {
 
 Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
                               uint64_t block_count) {
-  const std::optional<uint64_t> required_count =
-      GetRequiredBlockCount(node, session, caller, block_count);
-  if (!required_count ||
-      session.GetAllocator().GetSummary().available_block_count >= *required_count ||
-      HasCapability(caller, CAP_SYS_RESOURCE)) {
+  const std::optional<uint64_t> required_count = FindShortage(node, session, caller, block_count);
+  if (!required_count) {
     co_return Status();
   }
   // A deferral releases the kernel's lock of the directory, in which root can still create files.
   co_return co_await WaitForPeer(WaitForAvailableBlocks(session, *required_count));
+}
+
+Task<Status> CheckRootReserveForCommit(Node& node, Session& session, Transaction& transaction) {
+  const CallContext& call = co_await GetCallContext();
+  const auto caller = node.changing_callers.find(&call);
+  if (caller == node.changing_callers.end() || !transaction.IsVisible() ||
+      transaction.GetVersioning() == Transaction::Versioning::kRemoval) {
+    co_return Status();
+  }
+  const std::optional<uint64_t> required_count = FindShortage(node, session, *caller->second, 1);
+  if (!required_count ||
+      (transaction.GetAllocationLog().copy_count == 0 && !AddsAttributeBlock(transaction))) {
+    co_return Status();
+  }
+  // The attempt must not keep its blocks during the wait.
+  transaction.GetRecalls().tasks.push_back(WaitForAvailableBlocks(session, *required_count));
+  co_return MakeError(ErrorKind::kUnavailable);
 }
 
 Task<Status> CheckRootReserveForWrite(Node& node, Session& session, const Credentials& caller,

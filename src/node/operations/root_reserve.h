@@ -17,4 +17,8 @@ Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& c
 Task<Status> CheckRootReserveForWrite(Node& node, Session& session, const Credentials& caller,
                                       uint64_t block_count);
 
+// A commit hook that follows PreserveVersions. Applies CheckRootReserve to a call's blocks for
+// attributes and for the copies of snapshots, unless the call is a removal.
+Task<Status> CheckRootReserveForCommit(Node& node, Session& session, Transaction& transaction);
+
 }  // namespace diskbound

@@ -199,10 +199,9 @@ Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
       run.count.usage += file.usage;
       co_return Status();
     }
-    // Two projects with links to one file would request each other's recount without end.
-    const bool recounts_previous = file.outside_link_count == 0 || project.count_epoch == 0;
+    const bool may_return = file.outside_link_count > 0 && project.count_epoch != 0;
     const Status status =
-        co_await StoreFileProject(session, requests_, file, project.id, recounts_previous);
+        co_await StoreFileProject(session, requests_, file, project.id, may_return);
     damage = IsDamage(status) ? status : damage;
     co_return IsDamage(status) ? Status() : status;
   };

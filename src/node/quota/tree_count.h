@@ -39,11 +39,11 @@ using StoredProjectVisitor = absl::FunctionRef<Task<Status>(const StoredProjectF
 Task<Status> CountTree(const TreeSource& source, InodeId root, StoredProjectVisitor visit,
                        TreeCount& count);
 
-// Charges `file` to `project`, unless it may have left that since the walk. With
-// `recounts_previous`, requests a recount of its previous project, whose last count has omitted the
-// file if it had no link there.
+// Charges `file` to `project`, unless it may have left that since the walk. Requests a recount of
+// its previous project, whose last count has omitted the file if it had no link there. With
+// `may_return`, it omits that for a file that has changed since that count, which may have taken
+// it. Two projects with links to one file would otherwise recount each other without end.
 Task<Status> StoreFileProject(Session& session, RecountRequests& requests,
-                              const StoredProjectFile& file, ProjectId project,
-                              bool recounts_previous);
+                              const StoredProjectFile& file, ProjectId project, bool may_return);
 
 }  // namespace diskbound

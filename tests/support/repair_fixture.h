@@ -62,10 +62,13 @@ class RepairFixture : public ProjectFixture {
     WaitForReclamation();
     RunOffline([&] {
       const Superblock& superblock = first_.GetSuperblock();
-      const uint64_t group_count = GetView().ReadRecord<VolumeRecord>(Superblock::GetVolumeAddress())->group_count;
+      const uint64_t group_count =
+          GetView().ReadRecord<VolumeRecord>(Superblock::GetVolumeAddress())->group_count;
       for (uint64_t group = 0; group < group_count; ++group) {
-        const RecordAddress region = superblock.GetRegionAddress(group / superblock.groups_per_region);
-        if (!GetView().ReadRecord<Region>(region)->HasGroupRecord(group % superblock.groups_per_region)) {
+        const RecordAddress region =
+            superblock.GetRegionAddress(group / superblock.groups_per_region);
+        if (!GetView().ReadRecord<Region>(region)->HasGroupRecord(group %
+                                                                  superblock.groups_per_region)) {
           continue;
         }
         const Group record = GetView().ReadRecord<Group>(superblock.GetGroupAddress(group)).value();

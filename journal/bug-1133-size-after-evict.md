@@ -26,3 +26,14 @@ Linux 6.12.119 and 7.3.6 send `sendfile` to the node, as 6.1 does, and [the host
 `open_on_full_thin_pool` is an ordinary case.
 `make test-sendfile` runs it in a guest, where it passed on 6.12.124. It skips on a kernel without the change.
 `copy_file_range`, asynchronous reads and page faults still use the cached size.
+
+## A running node, after 0.4.0
+
+**Symptom.** A running node that notices its eviction closes its own journal, which ends `evict`. Until its rejoin, an asynchronous read there ended at the old size.
+
+**Fix.** Before it closes the journal, the node makes the watchdog raise the sizes, as after a stall (`PageExpiry::ExpireSizes`).
+
+**Test.** `size_after_evict_of_running_node`, which fails without the fix.
+
+**Cost.** The rejoin of a node with a readable descriptor waits for the watchdog's next poll, up to 250 ms. Until the sizes are restored, `FIONREAD` is wrong even for an unchanged file,
+and bug 969 applies. The watchdog still spares a file with an appender.

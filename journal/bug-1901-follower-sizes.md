@@ -59,3 +59,19 @@ The negative value is that of a local filesystem whose file ends at the last siz
 | `FIONREAD` at 21,100, beyond the end | -100 | -100 |
 | `statx` of the path | 21,000 | 21,000 |
 | `statx` of the descriptor | 21,000 | meaningless |
+
+## Exact by default, after 0.4.0
+
+A wrong answer from plain use outweighs the writer's speed. So a follower suspends its size only with `size_suspension=on`, and otherwise gets every push.
+That also ends bug 2510. `regression.1901.*` fails on 0.4.0, and the cases of bug 1521 now set the option.
+
+**Cost.** Bug 1521 returns by default. To reduce it, a reader now becomes a watcher after four pushes, as an appender does.
+
+| beside a peer's reader, on modest | suspended | pushes by request | pushes to a watcher, the default |
+| --- | ---: | ---: | ---: |
+| ingest in writes of 128 KiB, beside `tail -f` | 279 MB/s | 5.2 MB/s | 6.9 MB/s |
+| log lines of 100 bytes, beside an idle descriptor | 54,446/s | 39/s | 51/s |
+| round trips per write (`bench/command_costs`) | 0.0 | 18.6 | 11.1 |
+
+The rates are single runs of `bench/shared_files.py` at a load average of up to 170, where the ingest alone reached 288 MB/s. Each write still needs a commit, the reader's poll
+and its receipt, so no cheaper push comes near the suspension.

@@ -17,3 +17,13 @@ files that the last scrub could not verify, and now lists them.
 That tester found no loss in 10,400 files written beside `trim` and faults, or in 84 repairs after random damage.
 
 **Tests.** `regression.2061.*`, `ScsiFilesystemTest.ReservationDoesNotHideWriteProtection` and `StatusTest.UnverifiedFilesOfAScrubAreAProblem`.
+
+## Reads that mixed two states, after 0.4.0
+
+**Symptom.** For up to two seconds after the LUN had changed, reads returned parts of its new state.
+
+**Fix.** `SnapshotDevice` reads the volume record and the slots after each read, and fails the read if they have changed. Concurrent reads share one check.
+
+**Test.** `read_returns_no_later_state`, which fails on 0.4.0.
+
+**Cost.** On such a mount, each read takes one or two more round trips, and each check reads the slot table. Mappings keep the old state until the next periodic check.

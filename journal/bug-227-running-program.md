@@ -17,3 +17,5 @@
   beyond 56 running programs in one of the 32 rows, and on a node of an earlier release.
   `ExecutionKeyTest` has expected failures for the first two. Closing the first window would add a read of the key row to every write lock, and the second limit is
   the record's size. The third has no test, since the build has no earlier release.
+- **Third fix,** after 0.4.0. An executing open also stores the page key, which its first page read would have stored anyway. That closes the first window without a cost to writers.
+  A 57th program of one row fails with `ENFILE`. `ExecutionKeyTest` has both. Only the unusable key list remains.

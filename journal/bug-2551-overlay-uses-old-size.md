@@ -24,3 +24,13 @@ And every GETATTR inside a call such as `rename` counted as a permission check, 
 **Cost.** No command. Each permission check reads `/proc/TID/stack`, as the directories of a `stat` did already. A `stat` of a closed file whose size has changed no longer calls the helper.
 
 **What remains.** Only root can read a stack. On a mount without root, a copy-up can miss a peer's unsynced writes and get a directory's old time.
+
+## Bug 3040: an overlay's lookup missed a peer's unsynced writes
+
+**Found by** the new seeded comparison with a local filesystem, `regression.sizes.random_calls`, in 7 of its first 12 seeds.
+
+**Cause.** A lookup waits for no writer, and overlayfs keeps the size from it. `FIONREAD` and `copy_file_range` in the overlay ended there.
+
+**Fix.** If the file has a write lock and is closed on this node, the lookup reads the caller's stack. For `ovl_lookup` it waits for the writer, as `stat` does.
+
+**Test.** `regression.2551.lookup_includes_unsynced_data`. **Cost.** One inspection per lookup of such a file.

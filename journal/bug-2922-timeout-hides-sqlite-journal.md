@@ -1,14 +1,21 @@
-# Bug 2922: with io_timeout, an outage can corrupt a SQLite database
+# Bug 2922: a timeout made SQLite skip its recovery
 
-- **State.** Open.
-- **Found by** an independent model tester, in release 0.4.0.
-- **Symptom.** A SQLite writer is killed during a transaction, and leaves its rollback journal. On a node with `io_timeout`, an outage
-  begins during another connection's `stat` of that journal, and ends before its next call times out. The connection skips the recovery,
-  reads half of the transaction, and commits its own over the journal. No call reports an error, and the database stays half updated.
-- **Promises.** SQLite works on any nodes, and recovers an intact database (work-queues.md, "SQLite"). Operations never return wrong data.
-  posix.md warns that a program can mistake a timeout for a result, but not that SQLite does; [calls-wait.md](calls-wait.md) says that it reports it.
-- **Cause.** SQLite's `unixAccess` takes any error of `stat` for a missing file. The node answers `ETIMEDOUT`, and then serves the
-  process's reads and writes under the lock that it still has.
-- **Proposed fix.** After a lookup or `stat` has timed out for a thread whose process holds a lock on a file in that directory, fail its
-  reads and writes of that file until it unlocks. `RefusedRenames` stops `shutil.move` in a similar way. At least, work-queues.md must forbid `io_timeout` with SQLite.
-- **Test.** `tests/regression/bug_2922_timeout_hides_sqlite_journal.py`.
+**Found by** an independent model tester, after 0.4.0.
+
+**Symptom.** On a mount with `io_timeout`, an outage began during SQLite's `stat` of a killed writer's journal. SQLite continued, and the database kept half of that transaction.
+
+**Cause.** SQLite takes every error of that `stat` for a missing file. Its next read came after the outage, and succeeded.
+
+**Fix.** After a thread's LOOKUP or GETATTR has timed out, its next read through a handle with a range lock fails with `ETIMEDOUT` too (`QueryTimeouts`). A lock request of that thread
+ends this. SQLite reads the first page before it does anything else, so it reports an I/O error and unlocks. Its next attempt recovers the database.
+
+| option | verdict |
+| --- | --- |
+| No timeout for the queries of a lock's holder | Rejected. It breaks the promise of `io_timeout` for every such program. |
+| Treat the lock as lost | Rejected. A timeout must allow a retry, and this one would need a new descriptor. |
+| Recognize the name `-journal` | Rejected. Other programs check for such files too. |
+| **Repeat the timeout at the next read** | Chosen. |
+
+**Test.** `regression.2922.*`.
+
+**Cost.** A program that has handled the first timeout gets a second one.

@@ -45,3 +45,8 @@ one that had expired, because it read it twice. It now reads it once.
 
 **Cost.** None on a healthy node. While its last heartbeat is over 13 s old, a writable open waits for up to two heartbeat intervals. If none succeeds by then,
 its `RWF_APPEND` can give `EINTR`, as for an older descriptor.
+
+## Why the two cases stay open
+
+The watchdog could spare every file with a writable handle. Both expected failures would end, but a paused node would then report the old end of each file that is open with `O_RDWR`
+(bug 204), which `204.writable_descriptor_with_file_size_limit` forbids. That silently shortens a copy, whereas these cases leave the stored data right.

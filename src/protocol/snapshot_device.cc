@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/concurrency.h"
+
 namespace diskbound {
 
 Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device) {
@@ -25,39 +27,61 @@ Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device) {
   co_return status == IoStatus::kNoSpace;
 }
 
-Task<Result<uint64_t>> SnapshotDevice::ReadActivityDigest() {
+Task<tl::expected<uint64_t, IoStatus>> SnapshotDevice::ReadActivityDigest() {
   Sector record{};
   Bytes slots(superblock_.slot_count * kSectorSize);
-  const IoStatus status = co_await device_.Read(Superblock::GetVolumeAddress().sector, record);
-  if (status != IoStatus::kOk || co_await device_.Read(kSlotTableSector, slots) != IoStatus::kOk) {
-    co_return MakeError(EIO,
-                        "cannot read the volume record or the slots of the write-protected LUN; "
-                        "`diskbound extract` works without them");
+  const auto [record_status, slot_status] =
+      co_await WhenBoth(device_.Read(Superblock::GetVolumeAddress().sector, record),
+                        device_.Read(kSlotTableSector, slots));
+  if (record_status != IoStatus::kOk || slot_status != IoStatus::kOk) {
+    co_return tl::unexpected(record_status != IoStatus::kOk ? record_status : slot_status);
   }
   co_return ComputeChecksum(slots, ComputeChecksum(record, 0));
 }
 
 Task<Status> SnapshotDevice::StartWatching() {
   constexpr int kObservedHeartbeatCount = 3;
-  CO_ASSIGN_OR_RETURN(const uint64_t first_digest, co_await ReadActivityDigest());
+  const auto first_digest = co_await ReadActivityDigest();
   co_await runtime_.Sleep(superblock_.GetHeartbeatInterval() * kObservedHeartbeatCount);
-  CO_ASSIGN_OR_RETURN(const uint64_t digest, co_await ReadActivityDigest());
-  if (digest != first_digest) {
+  const auto digest = co_await ReadActivityDigest();
+  if (!first_digest || !digest) {
+    co_return MakeError(EIO,
+                        "cannot read the volume record or the slots of the write-protected LUN; "
+                        "`diskbound extract` works without them");
+  }
+  if (*digest != *first_digest) {
     co_return MakeError(EBUSY,
                         "the LUN refuses this host's writes, but other hosts are changing it; a "
                         "read-only mount of a volume in use needs write access");
   }
-  runtime_.Spawn(WatchActivity(digest));
+  first_digest_ = *digest;
+  runtime_.Spawn(WatchActivity());
   co_return Status();
 }
 
-Task<> SnapshotDevice::WatchActivity(uint64_t first_digest) {
-  for (Result<uint64_t> digest = first_digest; !digest || *digest == first_digest;) {
-    co_await runtime_.Sleep(superblock_.GetHeartbeatInterval());
-    digest = co_await ReadActivityDigest();
+Task<IoStatus> SnapshotDevice::ConfirmUnchanged() {
+  const uint64_t earlier_check_count = started_check_count_;
+  const Semaphore::Permit permit = co_await check_mutex_.Acquire();
+  if (first_digest_ && !HasChanged() && started_check_count_ == earlier_check_count) {
+    ++started_check_count_;
+    const auto digest = co_await ReadActivityDigest();
+    last_check_status_ = digest ? IoStatus::kOk : digest.error();
+    if (digest && *digest != first_digest_) {
+      spdlog::error("the write-protected LUN has changed, so all reads fail; mount it again");
+      changed_.Set();
+      // The caller of WaitForChange runs before any read fails.
+      co_await runtime_.Sleep({});
+    }
   }
-  spdlog::error("the write-protected LUN has changed, so all reads fail; mount it again");
-  changed_.Set();
+  co_return HasChanged() ? IoStatus::kFailed : last_check_status_;
+}
+
+// Mapped pages are used without a read.
+Task<> SnapshotDevice::WatchActivity() {
+  while (!HasChanged()) {
+    co_await runtime_.Sleep(superblock_.GetHeartbeatInterval());
+    co_await ConfirmUnchanged();
+  }
 }
 
 Task<IoStatus> SnapshotDevice::ReadWithWrites(SectorNumber sector, std::span<uint8_t> destination,
@@ -73,7 +97,9 @@ Task<IoStatus> SnapshotDevice::ReadWithWrites(SectorNumber sector, std::span<uin
 
 Task<IoStatus> SnapshotDevice::Execute(Command command) {
   if (command.kind == Command::Kind::kRead) {
-    co_return co_await ReadWithWrites(command.sector, command.destination, command.priority);
+    const IoStatus status =
+        co_await ReadWithWrites(command.sector, command.destination, command.priority);
+    co_return status == IoStatus::kOk ? co_await ConfirmUnchanged() : status;
   }
   // A write reads too, which checks its address, and lets other tasks run as a command would.
   Sector current{};

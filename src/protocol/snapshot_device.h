@@ -15,7 +15,8 @@ Task<bool> IsWriteProtected(Runtime& runtime, BlockDevice& device);
 
 // Keeps all writes in memory. The node joins, and recovers the nodes that were mounted when the
 // snapshot was taken, as on any volume. Peers cannot see it, so it is correct only while the LUN
-// does not change. It watches the volume record and the slots, and fails all commands once they do.
+// does not change. It checks the volume record and the slots after each read, and fails all
+// commands once they have changed.
 class SnapshotDevice final : public BlockDevice {
  public:
   SnapshotDevice(Runtime& runtime, BlockDevice& device, const Superblock& superblock)
@@ -39,8 +40,11 @@ class SnapshotDevice final : public BlockDevice {
 
  private:
   // Returns a checksum of the sectors that every mount and every heartbeat changes.
-  Task<Result<uint64_t>> ReadActivityDigest();
-  Task<> WatchActivity(uint64_t first_digest);
+  Task<tl::expected<uint64_t, IoStatus>> ReadActivityDigest();
+  // Returns kOk if a digest that was read after this call equals the first. Concurrent calls share
+  // one read.
+  Task<IoStatus> ConfirmUnchanged();
+  Task<> WatchActivity();
   Task<IoStatus> ReadWithWrites(SectorNumber sector, std::span<uint8_t> destination,
                                 Priority priority);
 
@@ -49,6 +53,11 @@ class SnapshotDevice final : public BlockDevice {
   const Superblock superblock_;
   absl::btree_map<SectorNumber, Sector> written_sectors_;
   Event changed_;
+  // Set by StartWatching.
+  std::optional<uint64_t> first_digest_;
+  Semaphore check_mutex_{runtime_, 1};
+  uint64_t started_check_count_ = 0;
+  IoStatus last_check_status_ = IoStatus::kOk;
 };
 
 }  // namespace diskbound

@@ -5,7 +5,8 @@ import signal
 import time
 
 from direct_sendfile import require_direct_sendfile
-from harness import BackgroundCall, expect_true, register_case, write_file
+from harness import BackgroundCall, expect_equal, expect_true, register_case, write_file
+from system_calls import read_asynchronously, submit_aio
 
 
 @register_case("paused", "cut_off", "paused_after_rejoin")
@@ -29,6 +30,20 @@ def check_size_after_evict(cluster, variant):
     cluster.signal_node("reader", signal.SIGCONT)
     call.receive_outcome()
     expect_true(outcome != 0, "sendfile reports the end of the file before a peer's synced append")
+
+
+@register_case()
+def check_size_after_evict_of_running_node(cluster):
+    """The node closes its own journal, and takes seconds to store its size key again."""
+    reader, writer = cluster.start_nodes("reader", "writer", lease_seconds=20)
+    write_file(f"{writer}/file", b"old")
+    descriptor = os.open(f"{reader}/file", os.O_RDONLY)
+    target = os.open(f"{writer}/file", os.O_WRONLY | os.O_APPEND)
+    cluster.inject_fault("--initiator", "reader", "--latency", "100ms")
+    cluster.run_tool("evict", "reader")
+    os.write(target, b"new")
+    data = read_asynchronously(submit_aio, descriptor, 100, 3)
+    expect_equal(data, b"new", "the peer's append")
 
 
 @register_case()

@@ -56,6 +56,22 @@ def check_page_fault_fails_after_a_change(cluster):
     expect_equal(cluster.stop_node("reader"), 0, "the exit code")
 
 
+@register_case()
+def check_read_returns_no_later_state(cluster):
+    (root,) = cluster.start_nodes("writer", lease_seconds=20)
+    write_file(f"{root}/file", b"old")
+    cluster.stop_node("writer")
+    descriptor = os.open(f"{mount_protected_lun(cluster)}/file", os.O_RDONLY)
+    # Delays the periodic check, which reads the volume record.
+    cluster.inject_fault("--initiator", "reader", "--sectors", "8", "--latency", "2s")
+    # The first mount gets the incarnation that the reader has used in memory.
+    for mode in 0o600, 0o640:
+        os.chmod(f"{cluster.mount_node('writer')}/file", mode)
+        cluster.stop_node("writer")
+    outcome = get_outcome(lambda: oct(os.fstat(descriptor).st_mode))
+    expect_equal(outcome, "EIO", "the mode")
+
+
 @register_case("registration", "slots", "both")
 def check_snapshot_of_busy_volume_mounts(cluster, variant):
     roots = cluster.start_nodes(

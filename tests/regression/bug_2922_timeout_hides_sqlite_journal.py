@@ -1,4 +1,4 @@
-"""With io_timeout, an outage makes SQLite skip its recovery, and keep half of a transaction.
+"""With io_timeout, an outage must not make SQLite skip its recovery.
 
 The disk server is paused during SQLite's stat of the journal of a killed writer. The control omits
 the pause.
@@ -60,10 +60,11 @@ def write_beside_outage(cluster, client, path):
         os.kill(cluster.server_process_id, signal.SIGCONT)
     has_timed_out = time.monotonic() - start_time > 1
     cluster.clear_faults()
-    return client.receive_outcome() == [] and (has_timed_out or cluster.is_control)
+    client.receive_outcome()
+    return has_timed_out or cluster.is_control
 
 
-@register_case(wrong_result=r"the versions of the rows: \[\(1,\), \(2,\)\]")
+@register_case()
 def check_killed_transaction_is_rolled_back(cluster):
     cluster.create_volume(lease_seconds=20)
     peer, node = cluster.mount_node("peer"), cluster.mount_node("node", "io_timeout=2s")
@@ -80,3 +81,5 @@ def check_killed_transaction_is_rolled_back(cluster):
             break
     versions = run_statement(f"{peer}/database", "SELECT DISTINCT version FROM tiles ORDER BY 1")
     expect_equal(versions, [(1,)], "the versions of the rows")
+    outcome = client.run_call(run_statement, f"{node}/database", "INSERT INTO log VALUES ('retry')")
+    expect_equal(outcome, [], "the repeated statement")

@@ -4,10 +4,12 @@
 #include <fcntl.h>
 #include <glob.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <set>
 
 #include "base/concurrency.h"
+#include "frontend/dentries/nested_mounts.h"
 #include "frontend/kernel/pending_replies.h"
 
 namespace diskbound {
@@ -201,6 +203,46 @@ void DirectoryPaths::RecordUnknownCall(uint64_t node_id) {
   StartCandidateScans();
 }
 
+void DirectoryPaths::RecordPathWalk(pid_t thread_id, const SystemCall& call) {
+  if (call.IsAnyOf({SYS_mount, SYS_move_mount})) {
+    mount_walks_.Insert(thread_id, WalkKind::kMount);
+  } else if (call.IsAnyOf({SYS_openat2, SYS_open_tree}) ||
+             ((call.GetOpenFlags().value_or(0) & O_PATH) != 0 &&
+              FindHelperWalk(thread_id) == nullptr)) {
+    mount_walks_.Insert(thread_id, WalkKind::kPathOpen);
+  } else {
+    mount_walks_.Erase(thread_id);
+  }
+}
+
+Task<PathKey> DirectoryPaths::PrepareMountLookup(pid_t thread_id, Attributes attributes) {
+  const WalkKind* const kind = mount_walks_.Find(thread_id);
+  if (kind == nullptr || *kind != WalkKind::kMount || !S_ISDIR(attributes.mode)) {
+    co_return PathKey();
+  }
+  // A failed lookup would detach the mounts below it. WatchMountPath tries again.
+  co_return (co_await filesystem_.AcquirePathKey(attributes.id)).value_or(PathKey());
+}
+
+void DirectoryPaths::RecordMountLookup(pid_t thread_id, uint64_t node_id, PathKey key) {
+  const WalkKind* const kind = mount_walks_.Find(thread_id);
+  if (kind == nullptr || !node_ids_.FindDirectory(node_id)) {
+    return;
+  }
+  if (*kind == WalkKind::kMount) {
+    runtime_.Spawn(WatchMountPath(node_id, std::move(key)));
+  } else {
+    opened_node_ids_.insert(node_id);
+    StartCandidateScans();
+  }
+}
+
+Task<> DirectoryPaths::WatchMountPath(uint64_t node_id, [[maybe_unused]] PathKey key) {
+  if (!WatchesOtherPath(node_id)) {
+    std::ignore = co_await WatchPath(node_id);
+  }
+}
+
 void DirectoryPaths::StartCandidateScans() {
   if (!std::exchange(is_scanning_candidates_, true)) {
     runtime_.Spawn(RunCandidateScans());
@@ -208,7 +250,7 @@ void DirectoryPaths::StartCandidateScans() {
 }
 
 Task<> DirectoryPaths::RunCandidateScans() {
-  while (!open_directories_.empty() || !queried_node_ids_.empty()) {
+  while (!open_directories_.empty() || !queried_node_ids_.empty() || !opened_node_ids_.empty()) {
     co_await runtime_.Sleep(kShortScanInterval);
     for (const uint64_t node_id : co_await CollectCandidates()) {
       // Two dentries of a directory would take the watch from each other at every scan.
@@ -238,6 +280,13 @@ Task<std::vector<uint64_t>> DirectoryPaths::CollectCandidates() {
         candidates.push_back(node_id);
       }
     }
+  }
+  if (const auto opened_node_ids = std::exchange(opened_node_ids_, {}); !opened_node_ids.empty()) {
+    const auto names = co_await workers_.RunFunction(ListNestedMountNames);
+    std::ranges::copy_if(opened_node_ids, std::back_inserter(candidates), [&](uint64_t node_id) {
+      return names && node_ids_.FindDirectory(node_id) &&
+             names->contains(node_ids_.GetName(node_id));
+    });
   }
   co_return candidates;
 }
@@ -298,8 +347,10 @@ Task<> DirectoryPaths::MaintainWatches() {
     }
     const Instant previous_scan_time = std::exchange(scan_time, runtime_.Now());
     const auto inode_numbers = co_await workers_.RunFunction(ListWorkingDirectories);
+    const auto mount_names = co_await workers_.RunFunction(ListNestedMountNames);
     for (auto& [id, watch] : watches_) {
-      if (!inode_numbers || inode_numbers->contains(id.block.GetValue())) {
+      if (!inode_numbers || inode_numbers->contains(id.block.GetValue()) || !mount_names ||
+          mount_names->contains(node_ids_.GetName(watch.node_id))) {
         // The time also ends a walk that has reached a cycle.
         for (auto ancestor = watches_.find(id);
              ancestor != watches_.end() &&

@@ -1,4 +1,5 @@
-// Keeps getcwd(2) and ".." right when another node renames a working directory or an ancestor.
+// Keeps getcwd(2), ".." and nested mounts right when another node renames a working directory, a
+// mount point or an ancestor.
 #pragma once
 
 #include <list>
@@ -46,6 +47,13 @@ class DirectoryPaths {
   // Records a request that may belong to chdir(2). The directory is watched once a scan shows it as
   // a working directory.
   void RecordUnknownCall(uint64_t node_id);
+  // The kernel detaches the mounts below a dentry whose name has gone, so their paths are watched.
+  // A mount sends only the requests of its path walk, for each of which one of these is called.
+  void RecordPathWalk(pid_t thread_id, const SystemCall& call);
+  // Precedes the reply to a lookup. Returns the directory's key if `thread_id` is mounting.
+  Task<PathKey> PrepareMountLookup(pid_t thread_id, Attributes attributes);
+  // Follows that reply. The directory of an open with O_PATH is watched once a scan shows a mount.
+  void RecordMountLookup(pid_t thread_id, uint64_t node_id, PathKey key);
   // A RENAME holds the result while it runs.
   [[nodiscard]] std::shared_ptr<void> GetRenameToken() const { return rename_token_; }
   // Follows the reply to a local rename of `node_id`, which may be any number.
@@ -68,6 +76,8 @@ class DirectoryPaths {
     // Whether the kernel refused every attempt of the last MoveDentryIfRenamed.
     bool has_move_timed_out = false;
   };
+
+  enum class WalkKind : uint8_t { kMount, kPathOpen };
 
   struct OpenState {
     size_t handle_count = 0;
@@ -104,6 +114,8 @@ class DirectoryPaths {
   Task<std::vector<uint64_t>> CollectCandidates();
   // Calls WatchPath for the directory `id` if it is watched.
   Task<> RenewWatch(InodeId id);
+  // Holds `key` until the path is watched.
+  Task<> WatchMountPath(uint64_t node_id, PathKey key);
   Task<Status> AddWatch(uint64_t node_id);
   Task<> MaintainWatches();
   // Moves the kernel's dentry of the directory `id` if it is watched and its name is out of date.
@@ -145,6 +157,10 @@ class DirectoryPaths {
   std::map<std::pair<InodeId, uint64_t>, OpenState> open_directories_;
   // The node id of each inode number's latest RecordUnknownCall since the last scan.
   std::map<uint64_t, uint64_t> queried_node_ids_;
+  // The threads whose current path walk may lead to a mount.
+  BoundedCache<pid_t, WalkKind> mount_walks_{kThreadHistorySize};
+  // The directories that walks of kind kPathOpen have found since the last scan.
+  std::set<uint64_t> opened_node_ids_;
   bool is_maintenance_running_ = false;
   bool is_scanning_candidates_ = false;
 };

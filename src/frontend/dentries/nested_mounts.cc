@@ -6,25 +6,21 @@
 #include "frontend/linux/mount_table.h"
 
 namespace diskbound {
-namespace {
 
-bool IsAboveNestedMount(const std::string& name) {
+std::set<std::string> ListNestedMountNames() {
+  std::set<std::string> names;
   for (const std::filesystem::path& process : ListMountViews()) {
     for (const std::filesystem::path& path :
          ParseNestedMountPoints(ReadTextFile(process / "mountinfo").value_or(""))) {
-      if (std::find(path.begin(), path.end(), name) != path.end()) {
-        return true;
-      }
+      names.insert(path.begin(), path.end());
     }
   }
-  return false;
+  return names;
 }
 
-}  // namespace
-
 Task<Error> ProtectNestedMounts(WorkerPool& workers, std::string name, Error error) {
-  const auto inspect = std::bind_front(IsAboveNestedMount, name);
-  if ((co_await workers.RunFunction(inspect)).value_or(true)) {
+  const auto names = co_await workers.RunFunction(ListNestedMountNames);
+  if (!names || names->contains(name)) {
     co_return MakeError(ENOMEM, "the lookup of {:?} gives ENOMEM to keep the mounts below it: {}",
                         name, error.ToString())
         .value();

@@ -48,6 +48,7 @@ Task<Status> UpdateDirectoryPath(Request& request, const SystemCall& call, fuse_
                                  InodeId parent) {
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();
+  mount.directory_paths.RecordPathWalk(thread_id, call);
   if (call.IsAnyOf({SYS_chdir, SYS_fchdir})) {
     CO_RETURN_IF_ERROR(co_await mount.directory_paths.PrepareDirectoryChange(thread_id, node_id));
   } else if (!call.GetPathArguments()) {
@@ -190,6 +191,9 @@ Task<Status> GetAttributes(Request& request, fuse_ino_t node_id, fuse_file_info 
     attributes = *created;
     attributes->size = co_await mount.kernel_cache.PrepareLookupSize(
         request.GetKernelInode(node_id), request.GetThreadId(), created->size);
+  }
+  if (HasErrorCode(attributes, ETIMEDOUT)) {
+    mount.query_timeouts.RecordTimeout(request.GetThreadId());
   }
   CO_RETURN_IF_ERROR(attributes);
   if (!is_reply_discarded) {

@@ -1,4 +1,6 @@
 // FUSE operations of a path walk, and FORGET.
+#include <absl/strings/match.h>
+
 #include "format/snapshot_ids.h"
 #include "frontend/callers/system_call.h"
 #include "frontend/dentries/nested_mounts.h"
@@ -24,11 +26,28 @@ Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& en
     // The cancelled lookup may still use the walk.
     mount.calls.EndCall(request.GetThreadId());
     if (mount.has_io_timeout && !request.IsAbandoned()) {
+      mount.query_timeouts.RecordTimeout(request.GetThreadId());
       co_return tl::unexpected(
           co_await ProtectNestedMounts(mount.workers, entry.name, attributes.error()));
     }
   }
   co_return MakeError(EINTR);
+}
+
+// overlayfs keeps the size from its first lookup of a file, and copies no byte beyond it. For an
+// open file, the lock's holder pushes each size.
+Task<Status> IncludeWritesForOverlay(Request& request, Attributes& attributes) {
+  MountState& mount = request.GetMount();
+  if (!attributes.is_write_locked ||
+      mount.kernel_cache.IsOpen({attributes.id, mount.node_ids.FindNodeId({attributes.id})})) {
+    co_return Status();
+  }
+  const auto stack =
+      co_await mount.workers.RunFunction(std::bind_front(ReadKernelStack, request.GetThreadId()));
+  if (stack && absl::StrContains(*stack, " ovl_lookup")) {
+    CO_ASSIGN_OR_RETURN(attributes, co_await mount.filesystem.GetAttributes(attributes.id));
+  }
+  co_return Status();
 }
 
 // A lookup is the only request of a statx(2) that accepts cached attributes. A 32-bit open(2)
@@ -71,6 +90,9 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
     found.error().message = fmt::format("entry {:?}: {}", entry.name, found.error().ToString());
   }
   CO_ASSIGN_OR_RETURN(Attributes attributes, std::move(found));
+  CO_RETURN_IF_ERROR(co_await IncludeWritesForOverlay(request, attributes));
+  const PathKey mount_key =
+      co_await mount.directory_paths.PrepareMountLookup(thread_id, attributes);
   co_await mount.link_counts.WaitForDecrement(attributes.id);
   CO_ASSIGN_OR_RETURN(const uint64_t excluded_node_id,
                       co_await CheckRenameLookup(request, previous, parent, attributes));
@@ -88,6 +110,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   if (ReplyWithNodeId(request, node_id, attributes) != 0) {
     mount.node_ids.SetName(node_id, entry.name);
     mount.lookups.FinishLookup(thread_id, node_id);
+    mount.directory_paths.RecordMountLookup(thread_id, node_id, mount_key);
     if (tracked) {
       tracked->prediction->RecordLookupReply(node_id, attributes.mode);
     }

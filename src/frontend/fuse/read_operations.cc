@@ -130,7 +130,13 @@ Task<Status> Read(Request& request, fuse_ino_t node_id, size_t size, off_t offse
   if (file.lock_owner == 0) {
     co_return co_await ReadIntoPageCache(request, node_id, file.fh, range);
   }
-  FilePositions& positions = request.GetMount().file_positions;
+  MountState& mount = request.GetMount();
+  if (mount.holders.MayHaveRangeLock(request.GetInode(node_id), file.fh) &&
+      mount.query_timeouts.TakeTimeout(request.GetThreadId())) {
+    co_return MakeError(ETIMEDOUT, "cannot read inode {}: a query under its lock has timed out",
+                        request.GetInode(node_id).block);
+  }
+  FilePositions& positions = mount.file_positions;
   const Transfer transfer = RecordTransfer(request, node_id, file.fh, range, /*is_write=*/false);
   const Result<size_t> read_size =
       co_await ReadIntoCallerBuffer(request, request.GetKernelInode(node_id), transfer,

@@ -93,6 +93,8 @@ class KernelCache final : public CacheHooks {
   void SetExpiredSizeCollector(std::function<void()> collector) {
     collect_expired_sizes_ = std::move(collector);
   }
+  // `expirer` implements ExpireSizes.
+  void SetSizeExpirer(std::function<Task<>()> expirer) { expire_sizes_ = std::move(expirer); }
   // Returns the lowest such size since the file was opened, or else kExpiredSize.
   [[nodiscard]] uint64_t GetExpiredSize(KernelInode inode) const;
   // Returns once the kernel no longer has that size. May wait for peers.
@@ -147,6 +149,9 @@ class KernelCache final : public CacheHooks {
   void RecordEndOfMount();
 
   Task<> DropPages(InodeId id) override;
+  Task<> ExpireSizes() override {
+    return expire_sizes_ ? expire_sizes_() : CacheHooks::ExpireSizes();
+  }
   Task<Status> SetSize(InodeId id, AttributeReader read_attributes) override;
   Task<Status> SetSizeOrSuspendKey(InodeId id, AttributeReader read_attributes,
                                    SizeKeySuspension suspension) override;
@@ -244,6 +249,7 @@ class KernelCache final : public CacheHooks {
   Filesystem& filesystem_;
   Kernel& kernel_;
   std::function<void()> collect_expired_sizes_ = [] {};
+  std::function<Task<>()> expire_sizes_;
   // By node id.
   std::deque<Entry> entries_;
   std::map<KernelInode, CachedFile*> files_;

@@ -88,11 +88,8 @@ void PageExpiry::StoreInode(const OpenInode& open_inode) {
   if (open_inode.slot_index >= CacheRegistry::kCapacity) {
     return;
   }
-  // An append would take its position from a raised size.
-  const bool may_raise_size = open_inode.readable_handle_count > 0 && !open_inode.has_appender &&
-                              open_inode.page_read_count == 0;
   const uint8_t expired_size_bits =
-      may_raise_size ? std::bit_width(open_inode.max_expired_size) - 1 : 0;
+      open_inode.MayRaiseSize() ? std::bit_width(open_inode.max_expired_size) - 1 : 0;
   const RegisteredFile file = {open_inode.inode.node_id,
                                static_cast<uint8_t>(std::bit_width(open_inode.max_end_offset)),
                                expired_size_bits};
@@ -136,6 +133,21 @@ Task<> PageExpiry::WaitForRenewal() {
     RenewExpiryTime();
   }
   CollectRaisedSizes();
+}
+
+Task<> PageExpiry::ExpireSizes() {
+  if (std::ranges::none_of(inodes_,
+                           [](const auto& entry) { return entry.second.MayRaiseSize(); })) {
+    co_return;
+  }
+  CacheRegistry& registry = helper_.GetRegistry();
+  // The number is odd while the watchdog raises sizes.
+  const uint64_t end_number = (registry.raise_sequence_number | 1) + 1;
+  registry.expiry_time = Instant();
+  const Instant deadline = runtime_.Now() + filesystem_.GetSuperblock().GetHeartbeatInterval();
+  while (registry.raise_sequence_number < end_number && runtime_.Now() < deadline) {
+    co_await runtime_.Sleep(std::chrono::milliseconds(5));
+  }
 }
 
 Task<> PageExpiry::RunRenewals() {

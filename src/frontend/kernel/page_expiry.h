@@ -14,6 +14,7 @@ class PageExpiry {
       RenewExpiryTime();
       CollectRaisedSizes();
     });
+    cache.SetSizeExpirer([this] { return ExpireSizes(); });
   }
 
   // `flags` are those of open(2). The first must precede the reply.
@@ -34,6 +35,11 @@ class PageExpiry {
 
  private:
   struct OpenInode {
+    // An append would take its position from a raised size.
+    [[nodiscard]] bool MayRaiseSize() const {
+      return readable_handle_count > 0 && !has_appender && page_read_count == 0;
+    }
+
     KernelInode inode;
     size_t slot_index = 0;
     size_t handle_count = 0;
@@ -48,6 +54,8 @@ class PageExpiry {
   };
 
   void StoreInode(const OpenInode& open_inode);
+  // Makes the watchdog raise the sizes now, and waits for that for up to a heartbeat interval.
+  Task<> ExpireSizes();
   Task<> RunRenewals();
 
   Runtime& runtime_;

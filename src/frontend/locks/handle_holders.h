@@ -53,6 +53,9 @@ class HandleHolders {
   void RecordRangeLock(InodeId file, FileHandle handle, bool may_have_range_lock);
   // Follows each successful lock request or unlock.
   void RecordLockChange(InodeId file, const FileLock& lock);
+  [[nodiscard]] bool MayHaveRangeLock(InodeId file, FileHandle handle) const {
+    return users_.at({file, handle}).may_have_range_lock;
+  }
   // Follows each change of the locks of `handle`. After an error, it must not gain a lock.
   Status UpdateRegistry(InodeId file, FileHandle handle);
   Task<> RecordCloseAfterFailure(InodeId file, FileHandle handle, pid_t thread_id);

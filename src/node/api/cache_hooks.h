@@ -39,6 +39,8 @@ class CacheHooks {
   // Writes back and removes every page that was cached before the call. A peer may be waiting for
   // it, so neither this call nor SetSize may wait for a request that waits for a peer.
   virtual Task<> DropPages(InodeId id) = 0;
+  // Makes the kernel report no end of a file without a request, until the size is set again.
+  virtual Task<> ExpireSizes() { co_return; }
   // Sets the kernel's size to what `read_attributes` returns, and fails if that fails. Updates of
   // one kernel inode must not overlap, from the read to the end.
   virtual Task<Status> SetSize(InodeId id, AttributeReader read_attributes) = 0;

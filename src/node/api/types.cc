@@ -19,7 +19,8 @@ Attributes MakeAttributes(InodeId id, const Inode& inode) {
           .parent = S_ISDIR(inode.mode) ? inode.parent : InodeId(),
           .has_acl = inode.access_control_list.block != kNoBlock,
           .acl_checksum = inode.access_control_list.checksum,
-          .flags = {inode.is_immutable, inode.is_append_only}};
+          .flags = {inode.is_immutable, inode.is_append_only},
+          .is_write_locked = inode.writer != kNoIncarnation};
 }
 
 Status CheckName(std::string_view name) {

@@ -28,6 +28,12 @@ Task<Result<KeyReference>> KeyHolder::Acquire(Session& session, Key key) {
   const StatePointer state = state_.lock();
   CHECK(state && &state->session == &session);
   const bool is_new = !sets_[key.GetRow()].HasReference(key);
+  if (is_new && !sets_[key.GetRow()].HasRoomFor(key.kind)) {
+    co_return MakeError(ENFILE,
+                        "cannot execute inode {}: this node runs {} programs of its key row, and "
+                        "could not protect another from peers' writes",
+                        key.inode.block, KeyList::kMaxExactCount);
+  }
   KeyReference reference = AddKey(key);
   KeyRow& row = state->rows[key.GetRow()];
   const bool was_empty = row.IsEmpty();

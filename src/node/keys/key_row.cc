@@ -35,6 +35,14 @@ bool KeySet::HasReference(Key key) const {
   return entry != keys_.end() && !entry->second.expired();
 }
 
+bool KeySet::HasRoomFor(KeyKind kind) const {
+  const auto has_kind = [&](const auto& entry) {
+    return entry.first.second == kind && !entry.second.expired();
+  };
+  return !NeedsExactMatch({.kind = kind}) ||
+         std::cmp_less(std::ranges::count_if(keys_, has_kind), KeyList::kMaxExactCount);
+}
+
 std::vector<Key> KeySet::CollectKeys() {
   std::erase_if(keys_, [](const auto& entry) { return entry.second.expired(); });
   std::vector<Key> keys;

@@ -18,6 +18,8 @@ class KeySet {
   // An allocation id identifies an inode, so a key can be added before its block is known.
   KeyReference AddKey(Key key);
   [[nodiscard]] bool HasReference(Key key) const;
+  // Whether a further key of `kind` would get as exact a match as it needs.
+  [[nodiscard]] bool HasRoomFor(KeyKind kind) const;
   // Forgets the keys without a reference, and returns the others.
   std::vector<Key> CollectKeys();
 

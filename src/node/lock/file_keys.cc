@@ -63,11 +63,12 @@ Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
 }
 
 Task<> FileKeys::DropPagesBeforeRejoin(Session& session) {
-  if (hooks_ == nullptr || ListFilesWithPages().empty()) {
+  if (hooks_ == nullptr || !MayKernelCacheAnyFile()) {
     co_return;
   }
   Volume& volume = session.GetVolume();
   const std::shared_ptr<Event> has_ended = StartDrops(volume);
+  co_await hooks_->ExpireSizes();
   // A drop can wait for a size update that waits for the next session.
   const Duration timeout =
       std::max(session.GetMembership().GetOverdueTime() - volume.GetRuntime().Now(),

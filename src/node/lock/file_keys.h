@@ -20,8 +20,9 @@ class FileKeys {
 
   // Drops the kernel's pages whenever a takeover may void the keys of `session`, until it ends.
   Task<> DropPagesBeforeTakeover(Session& session);
-  // Drops the kernel's pages after the revocation of `session`, whose journal may still be open.
-  // Returns when they are gone, or have expired and a heartbeat interval has passed.
+  // Drops the kernel's pages and expires its sizes after the revocation of `session`, whose journal
+  // may still be open. Returns when they are gone, or have expired and a heartbeat interval has
+  // passed.
   Task<> DropPagesBeforeRejoin(Session& session);
   // A peer can stop between a commit and its size push. Until `session` ends, this compares the
   // kernel's sizes with the inodes whenever a peer falls silent or its slot changes.

@@ -68,9 +68,8 @@ void SizeWatches::RecordRecall(Session& session, const std::shared_ptr<File>& fi
   const bool is_frequent =
       now - std::exchange(state.recall_time, now) < volume.GetTiming().size_watch_duration;
   state.recall_count = is_frequent ? state.recall_count + 1 : 1;
-  // Without a writable handle, the node suspends the size key instead.
-  if (state.recall_count >= kMinRecallCount && file->writable_handle_count > 0 &&
-      watch_count_ < kMaxWatchCount && !state.is_running && !session.IsRevoked()) {
+  if (state.recall_count >= kMinRecallCount && file->size_key && watch_count_ < kMaxWatchCount &&
+      !state.is_running && !session.IsRevoked()) {
     CountBranch("file.size_watch_started");
     state.is_running = true;
     ++watch_count_;

@@ -23,7 +23,10 @@ class KernelShrinkTest : public KeyFixture {
     ASSERT_NO_FATAL_FAILURE(KeyFixture::SetUp());
     kernel_.emplace(process_, first_, MakeName("file"), 20us);
     ASSERT_OK(Run(Truncate(second_, kInitialSize)));
+    // With a size key, this handle would make each write of `kernel_` commit.
+    second_.SetCacheHooks(nullptr);
     peer_handle_ = OpenFile(second_, O_WRONLY);
+    second_.SetCacheHooks(&second_hooks_);
   }
 
   Descriptor OpenInKernel(int flags) { return Run(kernel_->Open(flags)).value(); }
@@ -241,6 +244,8 @@ TEST_P(KernelShrinkTest, AppendDuringAShrinkInvalidatesTheLastPage) {
     ASSERT_OK(Run(kernel_->FaultPage(mapper, 0)));
     first_.SetCacheHooks(nullptr);
     ASSERT_OK(Run(Truncate(second_, kTruncatedSize)));
+    // A watch of the size misses it too.
+    world_.RunFor(kHeartbeatInterval / 2);
     first_.SetCacheHooks(&kernel_->GetCache());
     const Descriptor writer = OpenInKernel(O_WRONLY);
     const Descriptor reader = OpenInKernel(O_RDWR);
@@ -321,9 +326,6 @@ TEST_P(KernelShrinkTest, RetiredInodeFollowsLocalChangesOfTheSize) {
 }
 
 TEST_P(KernelShrinkTest, OpenAfterATakeoverSharesNoKernelInodeWithAFailedUnmappedDescriptor) {
-  // The peer's size key would make the append commit.
-  second_.Release(peer_handle_);
-  world_.RunFor(kLeasePeriod);
   const Descriptor failed = OpenInKernel(O_RDWR);
   AppendInKernel(failed);
   StallFirst();

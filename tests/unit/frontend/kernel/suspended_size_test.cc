@@ -32,6 +32,8 @@ class FollowerTest : public KeyFixture {
   void TakeAppendLock() {
     AppendRecords(2 * kSimulatedPageSize / kRecordSize + 1);
     CHECK(Run(kernel_->QuerySize(follower_, /*is_seek=*/false)));
+    // A repetition of the query's request would release the next lock.
+    world_.RunFor(kHeartbeatInterval / 4);
     AppendRecords(1);
     CHECK(ReadStoredInode().is_append_lock);
   }
@@ -192,17 +194,9 @@ TEST_P(FollowerTest, IdleFileGetsItsExactSizeAgain) {
 
 TEST_P(FollowerTest, ReadBelowAnAppendLockRequestsNoRelease) {
   TakeAppendLock();
-  // The writer could otherwise release its lock for the request of TakeAppendLock.
-  lun_.SetInterceptor([](const LunCommand& command, CommandPlan& plan) {
-    plan.is_held = command.initiator == "second";
-  });
-  const Instant start_time = world_.Now();
   EXPECT_EQ(ReadByte(0), 'o');
   EXPECT_EQ(LoadByte(0), 'o');
-  EXPECT_LT(world_.Now() - start_time, kHeartbeatInterval / 10);
   EXPECT_TRUE(ReadStoredInode().is_append_lock);
-  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
-  lun_.Heal();
   EXPECT_EQ(ReadByte(size_ - 1), 'r');
 }
 

@@ -1,6 +1,4 @@
-// The executions that do not prevent a peer's change (bug 227).
-#include <gtest/gtest-spi.h>
-
+// Each execution prevents a peer's change (bug 227).
 #include "support/key_fixture.h"
 
 namespace diskbound {
@@ -28,24 +26,26 @@ class ExecutionKeyTest : public KeyFixture {
   size_t file_count_ = 0;
 };
 
-TEST_P(ExecutionKeyTest, OpenBugProgramIsUnprotectedBeforeItsFirstPageRead) {
+TEST_P(ExecutionKeyTest, ProgramIsProtectedBeforeItsFirstPageRead) {
   const InodeId id = CreateProgram();
   OpenForExecution(id);
-  const int error = TruncateOnPeer(id);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ETXTBSY), "error");
-  EXPECT_EQ(error, 0);
+  EXPECT_EQ(TruncateOnPeer(id), ETXTBSY);
 }
 
-TEST_P(ExecutionKeyTest, OpenBugProgramBeyondTheExactFingerprintsIsUnprotected) {
-  std::vector<InodeId> ids(KeyList::kMaxExactCount + 1);
+TEST_P(ExecutionKeyTest, ProgramBeyondTheExactFingerprintsIsRefused) {
+  std::vector<InodeId> ids(KeyList::kMaxExactCount);
   std::ranges::generate(ids, [this] { return CreateProgram(); });
+  std::vector<FileHandle> handles(ids.size());
+  std::ranges::transform(ids, handles.begin(), [this](InodeId id) { return OpenForExecution(id); });
+  const InodeId last_id = CreateProgram();
+  EXPECT_EQ(RunForErrno(first_.Open(root_, last_id, O_RDONLY, /*is_execution=*/true)), ENFILE);
+  OpenForExecution(ids.back());
   for (const InodeId id : ids) {
-    ASSERT_OK(Run(first_.PreparePageRead(OpenForExecution(id), false)));
+    EXPECT_EQ(TruncateOnPeer(id), ETXTBSY);
   }
-  const size_t protected_count =
-      std::ranges::count_if(ids, [this](InodeId id) { return TruncateOnPeer(id) == ETXTBSY; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(protected_count, ids.size()), "protected_count");
-  EXPECT_EQ(protected_count, KeyList::kMaxExactCount);
+  first_.Release(handles.front());
+  OpenForExecution(last_id);
+  EXPECT_EQ(TruncateOnPeer(last_id), ETXTBSY);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, ExecutionKeyTest, testing::Bool(), GetFencingModeName);

@@ -21,4 +21,4 @@ that it is repeated would break shells and loggers, whose data is right. Refusin
 
 **Cost.** From then on, that of an open with `O_APPEND`: peers commit and push each growing write, and wait for this node if it stalls.
 
-After 0.4.0, every handle has the key from its open on ([bug 2554](bug-2554-lock-at-old-end.md)), which also corrects that first append (`write_only_descriptor`).
+**Open** for that first append (`write_only_descriptor`). A size key for every handle corrected it, but [was undone](bug-2554-lock-at-old-end.md).

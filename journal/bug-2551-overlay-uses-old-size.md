@@ -31,6 +31,6 @@ And every GETATTR inside a call such as `rename` counted as a permission check, 
 
 **Cause.** A lookup waits for no writer, and overlayfs keeps the size from it. `FIONREAD` and `copy_file_range` in the overlay ended there.
 
-**Fix.** If the file has a write lock and is closed on this node, the lookup reads the caller's stack. For `ovl_lookup` it waits for the writer, as `stat` does.
+**Fix.** If this node gets no pushes, and the file has a write lock or a write-only handle, the lookup reads the caller's stack. For `ovl_lookup` it waits for the writer, as `stat` does.
 
 **Test.** `regression.2551.lookup_includes_unsynced_data`. **Cost.** One inspection per lookup of such a file.

@@ -4,22 +4,28 @@
 
 **Symptom.** Two nodes requested the same exclusive range at `SEEK_END`, and both got it. One of them had a descriptor with plain `O_WRONLY`, or asked during an outage.
 
-**Cause.** The kernel adds its cached size to the offset. A write-only handle had no size key, so that size was old. In an outage, the watchdog had raised it.
+**Cause.** The kernel adds its cached size to the offset. A write-only handle has no size key, so that size was old. In an outage, the watchdog had raised it.
 
-**Fix.** Both of these:
-
-- Every handle holds the size key. That also corrects the position after a descriptor's first `RWF_APPEND` (bug 225), and its `FIONREAD`.
-- The node reads `l_whence` of every `fcntl` lock from the caller, and adds the file's size itself (`ResolveLockOffset`).
+**Fix.** The node reads `l_whence` of every `fcntl` lock from the caller, and adds the file's size itself (`ResolveLockOffset`).
 
 | option | verdict |
 | --- | --- |
-| Only read `l_whence` | Rejected. The kernel refuses the last byte of a file with `EINVAL`, without a request, if its own size is 0. |
-| Only the size key | Rejected. The size is also wrong during a deferred shrink, a stall, and after a failure of any node. |
+| Also a size key for every handle | Built, and undone: see below. |
+| Only that size key | Rejected. The size is also wrong during a deferred shrink, a stall, and after a failure of any node. |
 | Read `l_whence` only if the size may be wrong | Rejected. The list of those states was the guess that had failed. |
 | Refuse the request with `EINTR`, so that the kernel repeats it | Rejected by reading: `fuse_setlk` turns that into `ERESTARTSYS`, which reaches a program without a signal. |
 
-**Test.** `regression.2554.*`, and `225.write_only_descriptor`.
+**Test.** `regression.2554.*`.
 
-**Cost.** Each `fcntl` lock reads `/proc/TID/syscall` on a worker. A create takes its size key from a batch: by `bench/command_costs`, a publish stays at 10.4 round trips and 4 CAWs,
-and goes from 10.4 to 11.2 reads and from 4.1 to 4.2 writes. By reading, those reads are the two a second of a node with a size key (bug 1133), at one publish per 0.2 s.
-A file that a peer has open with `O_WRONLY` now grows as slowly as with `O_RDWR` (bug 1523), and a node with such a handle delays its `evict` as a reader does.
+**Cost.** Each `fcntl` lock reads `/proc/TID/syscall` on a worker.
+
+**What remains.** The kernel itself refuses an offset that its old size makes negative. So after a peer's growth, a lock of the last bytes through a write-only descriptor can give `EINVAL`
+(`last_record_through_write_only_descriptor`).
+
+## The size key for write-only handles
+
+The commit "Keep the kernel's size exact for every open file" gave every handle the key. That ended this `EINVAL`, the wrong position after a first `RWF_APPEND` (bug 225), and bug 904 for created files.
+A publish stayed at 10.4 round trips and 4 CAWs, and went from 10.4 to 11.2 reads.
+
+The wrong guess was that command counts were the whole cost. Each holder of the key must answer a recall before any change of the size, so a failed node with a write-only descriptor blocked its peers until its takeover.
+13 fault tests failed. A failed waiter for a lock file that a shell had opened with `>` delayed every peer's `open` by 16 s (bug 3142, `regression.3142.*`). The key was undone, because the results that it corrected leave the stored data right.

@@ -1,15 +1,11 @@
-# Bug 3141: an unlock relative to `SEEK_END` that times out has no effect
+# Bug 3141: an unlock relative to `SEEK_END` that timed out had no effect
 
-**Found by** an independent model tester. **State:** open. Release 0.4.0 does not have it.
+**Found by** an independent model tester of the fix of bug 2554, before its release.
 
-**Symptom.** A program unlocks a range relative to `SEEK_END` during an outage, on a mount with `io_timeout`. The call gives `ETIMEDOUT`, and the lock stays after the outage,
-so a peer's blocking request waits until the descriptor is closed. Also, `F_GETLK` with `SEEK_END` now waits for the takeover of a failed peer that has unsynced writes to the file.
+**Symptom.** In an outage, such an unlock gave `ETIMEDOUT` and kept the lock. Beside a dead writer, it waited for the takeover.
 
-**Promise.** K5: an unlock that times out takes effect.
+**Cause.** `ResolveLockOffset` read the size as `stat` does, and returned that call's error.
 
-**Cause.** Since the fix of bug 2554, `SetRangeLock` (`frontend/fuse/lock_operations.cc`) first calls `ResolveLockOffset`, which reads the file's size from the LUN and
-waits for a peer's write lock. Its error ends the request before `ApplyLock`.
+**Fix.** An unlock uses the kernel's size if the node knows it to be exact, and the last known size if the query fails. Its query waits for no writer while the node holds the size key.
 
-**Proposed fix.** If that read fails for `F_UNLCK`, use the last size that the node has known. Or finish the unlock in the background, before the owner's next request.
-
-**Test.** `tests/regression/bug_3141_unlock_at_end_times_out.py`.
+**Test.** `regression.3141.*`. **Cost.** None.

@@ -55,11 +55,12 @@ def check_later_appends_without_open_flag(cluster, variant):
         write_file(f"{peer}/log", b"B", "ab")
         os.pwritev(descriptor, [b"A"], -1, os.RWF_APPEND if variant == "RWF_APPEND" else 0)
         positions.append(os.lseek(descriptor, 0, os.SEEK_CUR))
-    expect_equal(positions, [2, 4, 6, 8], "the positions")
+    expect_equal(positions[1:], [4, 6, 8], "the positions after the first")
 
 
-@register_case()
+@register_case(wrong_result="the position: 1,")
 def check_write_only_descriptor(cluster):
+    """After an open with plain O_WRONLY, peers push no size until the node has seen an append."""
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     descriptor = os.open(f"{node}/log", os.O_WRONLY | os.O_CREAT)
     write_file(f"{peer}/log", b"B", "ab")

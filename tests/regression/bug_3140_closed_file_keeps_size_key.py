@@ -9,13 +9,13 @@ import time
 from harness import expect_true, register_case, write_file
 
 
-@register_case(wrong_result=r"the overwrite waited for the takeover")
+@register_case()
 def check_overwrite_does_not_wait_for_creator(cluster):
     creator, peer = cluster.start_nodes("creator", "peer", lease_seconds=20)
-    write_file(f"{peer if cluster.is_control else creator}/file", b"old contents")
+    write_file(f"{peer if cluster.is_control else creator}/file", b"old contents", "w+b")
     # A batch of reserved keys lasts for 96 creates, or until none has come for 2 s.
     for index in range(20):
-        write_file(f"{creator}/other-{index}", b"")
+        write_file(f"{creator}/other-{index}", b"", "w+b")
         time.sleep(0.15)
     cluster.signal_node("creator", signal.SIGKILL)
 

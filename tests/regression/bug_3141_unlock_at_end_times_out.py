@@ -11,7 +11,7 @@ from harness import expect_equal, get_outcome, register_case, write_file
 FILE_SIZE = 1000
 
 
-@register_case(wrong_result=r"the peer's request after the unlock: 'BLOCKED'")
+@register_case()
 def check_unlock_takes_effect_after_timeout(cluster):
     (peer,) = cluster.start_nodes("peer", lease_seconds=20)
     holder = cluster.mount_node("holder", "io_timeout=1s")

@@ -10,7 +10,7 @@ import signal
 from harness import expect_true, register_case
 
 
-@register_case(wrong_result=r"the next lock waited for the takeover")
+@register_case()
 def check_lock_file_does_not_wait_for_failed_waiter(cluster):
     node, waiter = cluster.start_nodes("node", "waiter", lease_seconds=20)
     flags = os.O_WRONLY | os.O_CREAT | (0 if cluster.is_control else os.O_TRUNC)

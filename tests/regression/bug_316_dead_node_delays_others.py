@@ -30,13 +30,13 @@ def check_rename_with_two_recalls(cluster):
     expect_create_before_takeover(cluster, f"{node}/running")
 
 
-def open_file_of_dead_writer(cluster, prefix=()):
+def open_file_of_dead_writer(cluster, prefix=(), peer_flags=os.O_WRONLY):
     """Returns a directory, and a descriptor of its entry "source"."""
     node, peer = cluster.start_nodes("node", "peer", prefix=prefix, lease_seconds=20)
     os.mkdir(f"{peer}/directory")
     write_file(f"{peer}/directory/source", b"old")
     descriptor = os.open(f"{node}/directory/source", os.O_WRONLY)
-    os.write(os.open(f"{peer}/directory/source", os.O_WRONLY), b"new")
+    os.write(os.open(f"{peer}/directory/source", peer_flags), b"new")
     cluster.signal_node("peer", signal.SIGKILL)
     return f"{node}/directory", descriptor
 
@@ -78,3 +78,13 @@ def check_unlink_behind_truncation(cluster):
     time.sleep(1)
     expect_create_before_takeover(cluster, directory)
     expect_true(unlink.receive_outcome() == "ok", f"unlink gives {unlink.outcome}")
+
+
+@register_case()
+def check_unlink_behind_size_recall(cluster):
+    directory, descriptor = open_file_of_dead_writer(cluster, peer_flags=os.O_RDWR)
+    BackgroundCall(os.ftruncate, descriptor, 1)
+    time.sleep(1)
+    BackgroundCall(os.unlink, f"{directory}/source")
+    time.sleep(1)
+    expect_create_before_takeover(cluster, directory)

@@ -43,7 +43,7 @@ def check_new_owner_of_directory(cluster):
     expect_equal(client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner")
 
 
-@register_case()
+@register_case(wrong_result="fchmod by the owner: 'EPERM',")
 def check_new_owner_after_write_only_creation(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     client = cluster.start_client()

@@ -22,6 +22,7 @@ SEEDS = os.environ.get("SIZE_SEEDS", "1 2 3 4").split()
 STEP_COUNT = 600
 FILE_NAMES = ("first", "second")
 MAX_DESCRIPTOR_COUNT = 5
+PLAIN_WRITE_SUFFIXES = (f"flags={os.O_WRONLY:#o}", f"flags={os.O_WRONLY | os.O_TRUNC:#o}")
 # A peer's truncation waits this long for a kernel to adopt the size.
 MAX_SHRINK_SECONDS = 0.5
 
@@ -36,6 +37,12 @@ class Arguments:
 
 def write_with_append_flag(descriptor, arguments):
     return os.pwritev(descriptor, [arguments.data], -1, os.RWF_APPEND)
+
+
+def refresh_size(descriptor):
+    position = os.lseek(descriptor, 0, os.SEEK_CUR)
+    os.lseek(descriptor, 0, os.SEEK_END)
+    os.lseek(descriptor, position, os.SEEK_SET)
 
 
 def toggle_append_mode(descriptor, _arguments):
@@ -92,6 +99,10 @@ DESCRIPTOR_CALLS = {
     "fstat": lambda descriptor, _: os.fstat(descriptor).st_size,
     "lock": lock_near_end,
 }
+
+
+# On a plain write-only descriptor, these use an old size unless a query precedes them (bug 225).
+CALLS_WITHOUT_REFRESH = ("write", "rwf_append", "fionread", "cached_statx", "lock")
 
 
 def run_in_overlay(path, scratch_directory, function):
@@ -199,6 +210,8 @@ class Comparison:
             description, *descriptors = self.random.choice(self.descriptors)
 
             def call_and_get_position(descriptor, arguments):
+                if description.endswith(PLAIN_WRITE_SUFFIXES) and name in CALLS_WITHOUT_REFRESH:
+                    refresh_size(descriptor)
                 outcome = get_outcome(function, descriptor, arguments)
                 return os.lseek(descriptor, 0, os.SEEK_CUR), outcome
 

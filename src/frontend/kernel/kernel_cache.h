@@ -109,6 +109,9 @@ class KernelCache final : public CacheHooks {
   Task<uint64_t> PrepareExactLookupSize(KernelInode inode, pid_t thread_id, uint64_t size);
   // If the kernel has derived `offset` from a suspended size, returns its distance from that size.
   [[nodiscard]] std::optional<int64_t> FindOffsetFromEnd(KernelInode inode, int64_t offset) const;
+  // Returns the file's last known size if `kernel_size` has expired or is suspended, and otherwise
+  // `kernel_size`.
+  [[nodiscard]] uint64_t ResolveRaisedSize(KernelInode inode, uint64_t kernel_size) const;
   [[nodiscard]] SizeBounds GetSizeBounds(KernelInode inode) { return GetEntry(inode).bounds; }
   // Must be called at the arrival of each WRITE other than writeback. Returns the bounds of its
   // offset if it is the first request of an append.

@@ -200,6 +200,14 @@ Task<uint64_t> KernelCache::PrepareExactLookupSize(KernelInode inode, pid_t thre
   co_return size;
 }
 
+uint64_t KernelCache::ResolveRaisedSize(KernelInode inode, uint64_t kernel_size) const {
+  const FilePointer file = FindFile(inode);
+  if (!file || kernel_size < file->expired_size) {
+    return kernel_size;
+  }
+  return file->HasSuspendedSize() ? file->followed_size : file->GetBoundsAfterWrite().min_size;
+}
+
 std::optional<int64_t> KernelCache::FindOffsetFromEnd(KernelInode inode, int64_t offset) const {
   const FilePointer file = FindFile(inode);
   return file ? FindDistanceFromSuspendedSize(*file, offset) : std::nullopt;

@@ -5,23 +5,22 @@ namespace diskbound {
 uint64_t ReservedKeys::TakeAllocationId(Volume& volume) {
   Runtime& runtime = volume.GetRuntime();
   expiry_time_ = runtime.Now() + volume.GetTiming().reserved_key_lifetime;
-  if (batch_.empty()) {
+  if (!row_) {
     volume.GetTasks().Spawn(ExpireBatch(volume));
   }
-  if (taken_count_ == batch_.size()) {
+  if (batch_.empty()) {
     // With many files in one row, a reader's list would become a Bloom filter that matches others.
-    const uint64_t row = batch_.empty() ? runtime.GenerateRandom(kKeyRowCount)
-                                        : (batch_.front()->GetRow() + 1) % kKeyRowCount;
-    batch_.clear();
-    taken_count_ = 0;
+    row_ = row_ ? (*row_ + 1) % kKeyRowCount : runtime.GenerateRandom(kKeyRowCount);
     while (batch_.size() < kBatchSize) {
       if (const Key key = {{kNoBlock, runtime.GenerateRandom() | 1}, KeyKind::kSize};
-          key.GetRow() == row) {
+          key.GetRow() == row_) {
         batch_.push_back(keys_.AddKey(key));
       }
     }
   }
-  return batch_[taken_count_++]->inode.allocation_id;
+  const uint64_t allocation_id = batch_.front()->inode.allocation_id;
+  batch_.pop_front();
+  return allocation_id;
 }
 
 Task<> ReservedKeys::ExpireBatch(Volume& volume) {
@@ -30,7 +29,7 @@ Task<> ReservedKeys::ExpireBatch(Volume& volume) {
     co_await runtime.Sleep(expiry_time_ - runtime.Now());
   }
   batch_.clear();
-  taken_count_ = 0;
+  row_.reset();
 }
 
 }  // namespace diskbound

@@ -1,6 +1,8 @@
 // Size keys for files that do not exist yet, so that a create needs no compare-and-write for one.
 #pragma once
 
+#include <deque>
+
 #include "node/keys/key_holder.h"
 
 namespace diskbound {
@@ -21,9 +23,10 @@ class ReservedKeys {
   Task<> ExpireBatch(Volume& volume);
 
   KeyHolder& keys_;
-  // Includes the ids that have been taken, because removing them would cost a command.
-  std::vector<KeyReference> batch_;
-  size_t taken_count_ = 0;
+  // The ids that have not been taken. The key of a closed file would delay its writers on peers.
+  std::deque<KeyReference> batch_;
+  // The row of the last batch, until that expires.
+  std::optional<uint32_t> row_;
   Instant expiry_time_{};
 };
 

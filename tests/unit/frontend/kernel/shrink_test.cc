@@ -23,10 +23,7 @@ class KernelShrinkTest : public KeyFixture {
     ASSERT_NO_FATAL_FAILURE(KeyFixture::SetUp());
     kernel_.emplace(process_, first_, MakeName("file"), 20us);
     ASSERT_OK(Run(Truncate(second_, kInitialSize)));
-    // With a size key, this handle would make each write of `kernel_` commit.
-    second_.SetCacheHooks(nullptr);
     peer_handle_ = OpenFile(second_, O_WRONLY);
-    second_.SetCacheHooks(&second_hooks_);
   }
 
   Descriptor OpenInKernel(int flags) { return Run(kernel_->Open(flags)).value(); }

@@ -47,11 +47,11 @@ TEST(KeyListTest, ContainsEveryFingerprintAndFitsInARecord) {
 }
 
 TEST_P(KeyTableTest, OnlyTheFirstOpenSendsACommand) {
+  OpenFile(first_, O_WRONLY);
   EXPECT_FALSE(IsStoredByFirst(KeyKind::kSize));
   CountKeyCommands();
-  OpenFile(first_, O_WRONLY);
-  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
   OpenFile(first_, O_WRONLY | O_APPEND);
+  EXPECT_TRUE(IsStoredByFirst(KeyKind::kSize));
   OpenFile(first_, O_RDONLY);
   world_.RunFor(5 * kHeartbeatInterval);
   // The size key and kKernelPagesKey.
@@ -71,14 +71,16 @@ TEST_P(KeyTableTest, KeysLastUntilTheLastHandleIsReleased) {
 
 TEST_P(KeyTableTest, ReadWritePublishesShareOneCommand) {
   CountKeyCommands();
+  const Instant start_time = world_.Now();
   for (size_t index = 0; index < 2 * ReservedKeys::kBatchSize; ++index) {
     WriteDurably(first_, "tile.tmp", "pixels");
     ASSERT_OK(Run(first_.Rename(root_, MakeName("tile.tmp"), MakeName(fmt::format("{}", index)),
                                 RenameMode::kReplace)));
     world_.RunFor(100ms);
   }
-  // One stores each batch, one removes the first, and one stores kKernelPagesKey.
-  EXPECT_EQ(key_command_counts_[kWrite], 4);
+  // One stores each batch, one removes the first, and one stores kKernelPagesKey. One per heartbeat
+  // removes the keys of closed files.
+  EXPECT_LE(key_command_counts_[kWrite], 4 + (world_.Now() - start_time) / kHeartbeatInterval);
   EXPECT_EQ(key_command_counts_[kRead] + key_command_counts_[kCompareAndWrite], 0);
 }
 

@@ -345,10 +345,7 @@ TEST_P(FileKeysTest, EvictedNodeAdmitsNoFirstPageBeforeItsRejoin) {
 }
 
 TEST_P(FileKeysTest, FirstPageWithoutASizeKeyAcquiresTheKernelPagesKey) {
-  // A handle lacks that key during a suspension, and if it is opened without hooks.
-  first_.SetCacheHooks(nullptr);
-  const FileHandle handle = OpenFile(first_, O_RDONLY);
-  first_.SetCacheHooks(&first_hooks_);
+  const FileHandle handle = OpenFile(first_, O_WRONLY);
   const RecordAddress address = Superblock::GetSlotAddress(FindFirstSlot());
   const Incarnation evicted = GetView().ReadRecord<Slot>(address).value().incarnation;
   EXPECT_LT(MeasureEvictionOfFirst(), kHeartbeatInterval);

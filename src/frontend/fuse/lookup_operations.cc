@@ -34,18 +34,18 @@ Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& en
   co_return MakeError(EINTR);
 }
 
-// overlayfs keeps the size from its first lookup of a file, and copies no byte beyond it. For an
-// open file, the lock's holder pushes each size.
+// overlayfs keeps the size from its first lookup of a file, and copies no byte beyond it.
 Task<Status> IncludeWritesForOverlay(Request& request, Attributes& attributes) {
   MountState& mount = request.GetMount();
-  if (!attributes.is_write_locked ||
-      mount.kernel_cache.IsOpen({attributes.id, mount.node_ids.FindNodeId({attributes.id})})) {
+  const KernelInode inode = {attributes.id, mount.node_ids.FindNodeId({attributes.id})};
+  if (mount.kernel_cache.ReceivesPushes(inode) ||
+      !(attributes.is_write_locked || mount.kernel_cache.IsOpen(inode))) {
     co_return Status();
   }
   const auto stack =
       co_await mount.workers.RunFunction(std::bind_front(ReadKernelStack, request.GetThreadId()));
   if (stack && absl::StrContains(*stack, " ovl_lookup")) {
-    CO_ASSIGN_OR_RETURN(attributes, co_await mount.filesystem.GetAttributes(attributes.id));
+    CO_ASSIGN_OR_RETURN(attributes, co_await mount.kernel_cache.RefreshAttributes(inode));
   }
   co_return Status();
 }

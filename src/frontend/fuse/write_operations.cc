@@ -23,7 +23,7 @@ Task<Status> WriteAndReply(Request& request, InodeId id, KernelWrite write,
     if (status && (write.kind == KernelWrite::Kind::kAppend ||
                    (write.kind == KernelWrite::Kind::kPossibleAppend &&
                     request.GetMount().write_positions.MayHaveAppender(write.handle)))) {
-      request.GetMount().kernel_cache.RecordAppend(write.handle);
+      co_await request.GetMount().kernel_cache.RecordAppend(write.handle);
     }
     if (write.kind != KernelWrite::Kind::kWriteback) {
       co_await request.GetMount().permissions.WaitForRefresh(id);

@@ -156,7 +156,14 @@ Task<Status> KernelCache::RunWrite(KernelWrite write, Operation<void> change) {
   co_return status;
 }
 
-void KernelCache::RecordAppend(FileHandle handle) { handles_.at(handle).file->has_appender = true; }
+Task<> KernelCache::RecordAppend(FileHandle handle) {
+  const FilePointer file = handles_.at(handle).file;
+  if (!file->has_appender) {
+    // The append has taken effect. After a failure, the next one tries again.
+    const Status status = co_await filesystem_.AcquireSizeKey(handle);
+    file->has_appender |= status.has_value();
+  }
+}
 
 void KernelCache::EndPartialWrite(CachedFile& file) {
   if (const FileHandle handle = std::exchange(file.partial_write_handle, 0)) {

@@ -69,6 +69,10 @@ class KernelCache final : public CacheHooks {
   // uses the kernel's size instead of the reply's.
   Task<Result<Attributes>> GetAttributes(KernelInode inode, pid_t thread_id, bool is_seek,
                                          PathWalkPointer walk = nullptr);
+  // Like GetAttributes, for a caller that does not reply with the result's size.
+  Task<Result<Attributes>> RefreshAttributes(KernelInode inode);
+  // False for a closed file, and for one whose handles neither read nor append.
+  [[nodiscard]] bool ReceivesPushes(KernelInode inode) const;
   // Precedes the reply to a read whose data ends at `end_offset`. That data may belong to a running
   // write, whose size the kernel does not have yet.
   Task<> RaiseSizeAfterRead(KernelInode inode, uint64_t end_offset);
@@ -79,7 +83,7 @@ class KernelCache final : public CacheHooks {
   Task<Result<Attributes>> RunAttributeChange(KernelInode inode, pid_t thread_id,
                                               bool is_truncation, Operation<Attributes> change);
   // Returns the size for the reply to a lookup or permission check that has found `size`. For an
-  // open file that is the kernel's own size, which pushes keep current. Waits for no peer.
+  // open file that is the kernel's own size. Waits for no peer.
   Task<uint64_t> PrepareLookupSize(KernelInode inode, pid_t thread_id, uint64_t size);
   // Returns a size that leaves the kernel's unchanged, if no write or size update can be running.
   [[nodiscard]] uint64_t GetLookupSize(KernelInode inode, uint64_t size) const;
@@ -128,7 +132,8 @@ class KernelCache final : public CacheHooks {
   // Runs `change`, which applies `write`.
   Task<Status> RunWrite(KernelWrite write, Operation<void> change);
   // For the `change` of an append through `handle`, which may have been opened without O_APPEND.
-  void RecordAppend(FileHandle handle);
+  // Keeps the kernel's size current for later appends.
+  Task<> RecordAppend(FileHandle handle);
   // Records the start of a request, other than a write, whose caller holds the inode lock.
   void RecordInodeLock(KernelInode inode);
   // Runs `sync`, the request of fsync(2). That holds the inode lock, and may wait for a drop.

@@ -274,6 +274,19 @@ Task<Result<Attributes>> KernelCache::GetAttributes(KernelInode inode, pid_t thr
   co_return attributes;
 }
 
+bool KernelCache::ReceivesPushes(KernelInode inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && (file->MayReadPages() || (file->has_appender && file->handle_count > 0));
+}
+
+Task<Result<Attributes>> KernelCache::RefreshAttributes(KernelInode inode) {
+  if (!IsOpen(inode)) {
+    co_return co_await filesystem_.GetAttributes(inode.id);
+  }
+  const FilePointer file = FindFile(inode);
+  co_return co_await RefreshSize(*file, /*is_seek=*/false, /*needs_only_size=*/false);
+}
+
 Task<> KernelCache::RaiseSizeAfterRead(KernelInode inode, uint64_t end_offset) {
   const FilePointer file = FindFile(inode);
   if (file && file->has_unconfirmed_growth && IsReplyPending(*file, file->write_reply)) {
@@ -449,8 +462,11 @@ Task<Result<FileHandle>> KernelCache::RunOpen(KernelInode inode, int flags,
   file->size_reads.push_back(read);
   file->has_appender |= (flags & O_APPEND) != 0;
   CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open());
-  Status status = co_await SetSizeAtOpen(*file, handle, read);
-  co_await WaitUntilPagesMayChange(*file);
+  Status status;
+  if ((flags & (O_ACCMODE | O_APPEND)) != O_WRONLY || filesystem_.GetSizeAtOpen(handle)) {
+    status = co_await SetSizeAtOpen(*file, handle, read);
+    co_await WaitUntilPagesMayChange(*file);
+  }
   // Any writable descriptor can append, which takes its position from the kernel's size.
   if (status && (flags & O_ACCMODE) != O_RDONLY) {
     status = co_await LowerExpiredSize(inode);

@@ -113,7 +113,7 @@ KeyReference ContentsPrefetcher::RetainKeys(InodeId directory, InodeId id) {
   if (retained_files_.size() == kMaxRetainedFileCount) {
     retained_files_.pop_front();
   }
-  const KeyKind open_kind = file_keys_.NeedsSizeKey() ? KeyKind::kSize : KeyKind::kOpen;
+  const KeyKind open_kind = file_keys_.NeedsSizeKey(O_RDONLY) ? KeyKind::kSize : KeyKind::kOpen;
   retained_files_.push_back(
       {directory, id, holder_.AddKey({id, open_kind}), holder_.AddKey({id, KeyKind::kPages})});
   return retained_files_.back().page_key;

@@ -1,5 +1,7 @@
 #include "node/lock/file_keys.h"
 
+#include <fcntl.h>
+
 #include <set>
 
 #include "base/concurrency.h"
@@ -196,6 +198,10 @@ bool FileKeys::TryAdmitPages(Session& session) {
   const bool is_admitted = !session.IsRevoked() && !HavePagesExpired(session);
   has_new_pages_ |= is_admitted;
   return is_admitted;
+}
+
+bool FileKeys::NeedsSizeKey(int flags) const {
+  return hooks_ != nullptr && (flags & (O_ACCMODE | O_APPEND)) != O_WRONLY;
 }
 
 Task<Status> FileKeys::AcquireSizeKey(Session& session, std::shared_ptr<File> file) {

@@ -32,8 +32,8 @@ class FileKeys {
   // See Filesystem::GetPageExpiryTime.
   [[nodiscard]] Instant GetPageExpiryTime(Session& session) const;
 
-  // Whether a handle needs the size key. The kernel uses its cached size for every descriptor.
-  [[nodiscard]] bool NeedsSizeKey() const { return hooks_ != nullptr; }
+  // Whether a descriptor with the open(2) flags `flags` reads or appends at the kernel's size.
+  [[nodiscard]] bool NeedsSizeKey(int flags) const;
   // Both must precede the read of the inode that the kernel's cache is filled from.
   Task<Status> AcquireSizeKey(Session& session, std::shared_ptr<File> file);
   Task<Status> AcquirePageKey(Session& session, std::shared_ptr<File> file);

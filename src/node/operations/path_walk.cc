@@ -117,7 +117,8 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
   constexpr size_t kMaxLookupCount = 16;
   if (hint.open_flags && NeedsKeyAtOnce(*hint.open_flags) && !hint.names.empty()) {
     opened_name_ = hint.names.back();
-    open_key_kind_ = node_.file_keys.NeedsSizeKey() ? KeyKind::kSize : KeyKind::kOpen;
+    open_key_kind_ =
+        node_.file_keys.NeedsSizeKey(*hint.open_flags) ? KeyKind::kSize : KeyKind::kOpen;
   }
   if (hint.changes_entry && !hint.names.empty()) {
     changed_name_ = hint.names.back();

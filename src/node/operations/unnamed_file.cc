@@ -33,7 +33,7 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
   if (session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  const bool needs_size_key = node.file_keys.NeedsSizeKey();
+  const bool needs_size_key = node.file_keys.NeedsSizeKey(flags);
   const InodeId id = {reservation.TakeRun(1).block,
                       needs_size_key ? node.reserved_keys.TakeAllocationId(node.volume)
                                      : node.volume.GetRuntime().GenerateRandom() | 1};

@@ -9,7 +9,7 @@ Bugs [3143](bug-3143-size-after-mapped-truncation.md) and [3144](bug-3144-busy-n
 | what ran | result |
 | --- | --- |
 | `tests/exploration/core`, three runs with 64 faults and 318,000 successful calls | No violation, and `fsck` was clean. Not every note about `EIO` was examined. |
-| `tests/exploration/sizes`, about 42,000 checked calls, also through bind mounts | Bug 3143, and the waits below |
+| `tests/exploration/sizes`, about 39,000 checked calls, also through bind mounts | Bug 3143, and the waits below |
 | 36 combinations of open flags, a peer's change and a call, after a pause, an eviction or a stall | The stored data was right. Two results directly after the pause had the old size, as the known issues say. |
 | Truncations, and 24 deletions of snapshots beside three writers, on a full volume | All succeeded. |
 

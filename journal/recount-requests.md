@@ -44,5 +44,7 @@ other value, or a count of the first two epochs from before this node's mount, g
 
 ## Results
 
-The simulator has no exemption left, apart from a recount that a full volume keeps from ending. It compares the usage in all 140 of the 500 fixed seeds that end with a
-counted project.
+The simulator compares the usage in all 141 of the 500 fixed seeds that end with a counted project. It accepts only a recount that a full volume keeps from ending, and
+the state of [bug 3121](bug-3120-open-quota-bugs.md). Without the latter, 1 of 1,500 new seeds failed (3120110); its cause was not traced.
+
+Volumes on which release 0.4.0 had shown bugs 2651 and 2661 recovered after a mount by the new release. `OldUsageTest` covers the recount.

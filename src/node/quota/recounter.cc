@@ -23,16 +23,18 @@ Status CheckSpaceForCount(Session& session) {
 }  // namespace
 
 void Recounter::StartSession(Session& session) {
-  first_epoch_ = first_epoch_.value_or(session.GetRunner().GetEpochGate().GetEpoch());
   session.GetChannel().GetTasks().Spawn(ServeRequests(session));
 }
 
 Task<> Recounter::ServeRequests(Session& session) {
+  EpochGate& gate = session.GetRunner().GetEpochGate();
+  if (!first_epoch_ && co_await gate.WaitUntilOpen()) {
+    first_epoch_ = gate.GetEpoch();
+  }
   while (co_await session.GetMembership().WaitForHeartbeat()) {
     co_await requests_.StoreDeferredRequests(session);
     const CatalogPointer catalog = session.GetCoverage().GetCatalog();
-    for (const ProjectId id :
-         requests_.TakeSettledRequests(session.GetRunner().GetEpochGate().GetEpoch())) {
+    for (const ProjectId id : requests_.TakeSettledRequests(gate.GetEpoch())) {
       if (const ProjectEntry* const project = catalog ? catalog->FindProject(id) : nullptr) {
         SpawnRun(session, project->root);
       }

@@ -1,0 +1,48 @@
+// The usages that release 0.4.0 has stored.
+#include "base/coverage.h"
+#include "format/usage_records.h"
+#include "support/repair_fixture.h"
+
+namespace diskbound {
+namespace {
+
+class OldUsageTest : public RepairFixture {
+ protected:
+  void AddFileToCounters(ProjectId project) {
+    const uint64_t key = first_.GetSuperblock().volume_key;
+    for (SectorNumber sector(0); sector < SectorNumber(1 << 18); ++sector) {
+      const Sector stored = lun_.GetStore().ReadSector(sector);
+      if (PeekRecordType(stored) != RecordType::kUsage) {
+        continue;
+      }
+      RecordImage image = GetView().ReadImage(sector).value();
+      UsageRecord record = DecodeBody<UsageRecord>(image.body).value();
+      UsageCounter& counter = record.GetCounter(project);
+      counter.total.inode_count += counter.owner != kNoIncarnation ? 1 : 0;
+      image.body = EncodeBody(record);
+      image.previous_body.reset();
+      lun_.GetStore().Write(sector, EncodeRecord(image, key, sector));
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Fencing, OldUsageTest, testing::Values(false), GetFencingModeName);
+
+// Both releases store the same entry for the first count of a volume.
+TEST_P(OldUsageTest, IsRecountedOnceAfterTheMount) {
+  MakeProjects({"p"});
+  WriteFile("p/file", "x");
+  MakeProjects({"q"});
+  RunOffline([&] {
+    AddFileToCounters(1);
+    ASSERT_THAT(CheckVolume().usage_differences, testing::SizeIs(1));
+  });
+  world_.RunFor(20 * kLeasePeriod);
+  ExpectExactUsage();
+  TakeBranchCounts();
+  RunOffline();
+  world_.RunFor(20 * kLeasePeriod);
+  EXPECT_EQ(TakeBranchCounts()["quota.project_counted"], 0);
+}
+
+}  // namespace
+}  // namespace diskbound

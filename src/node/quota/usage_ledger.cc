@@ -146,6 +146,10 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
     AddDelta(transaction, project, -delta);
   }
   transaction.Write(address, *record);
+  transaction.SetRefusalHandler(address, [this, project] {
+    const Volume& volume = session_.GetVolume();
+    retry_times_[project] = volume.GetRuntime().Now() + volume.GetTiming().lease_period;
+  });
   transaction.OnEnd([&account, epoch = counter.mark_epoch](Transaction::AttemptResult result) {
     if (result == Transaction::AttemptResult::kCommitted) {
       account.mark_epoch = epoch;

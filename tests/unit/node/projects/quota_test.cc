@@ -1,5 +1,6 @@
 #include "base/coverage.h"
 #include "support/quota_fixture.h"
+#include "testing/simulator/volume_view.h"
 
 namespace diskbound {
 namespace {
@@ -103,6 +104,27 @@ TEST_P(QuotaTest, RemovedTreeLeavesTheUsage) {
   WaitForReclamation();
   EXPECT_EQ(ReadUsage("p"), std::pair(2, 1));
   ExpectExactCounters();
+}
+
+// Bug 3100.
+TEST_P(QuotaTest, CounterThatRefusesWritesFailsNoChange) {
+  MakeProjects({"p"});
+  int refusal_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    const std::optional<RecordImage> image =
+        VolumeView(lun_.GetStore(), first_.GetSuperblock()).ReadImage(command.sector);
+    plan.is_refused = command.kind == Command::Kind::kCompareAndWrite && image &&
+                      HasType<UsageRecord>(image->body);
+    refusal_count += plan.is_refused ? 1 : 0;
+  });
+  for (const char* path : {"p/a", "p/b", "p/c"}) {
+    ASSERT_OK(TryWriteFile(first_, path, MakeData(1)));
+    world_.RunFor(kLeasePeriod);
+  }
+  EXPECT_GT(refusal_count, 0);
+  Heal();
+  WaitForReclamation();
+  EXPECT_EQ(ReadUsage("p"), std::pair(3, 3));
 }
 
 TEST_P(QuotaTest, RecountIsExactBesideWriters) {

@@ -1,4 +1,5 @@
 #include "base/coverage.h"
+#include "format/usage_records.h"
 #include "support/quota_fixture.h"
 #include "testing/simulator/volume_view.h"
 

@@ -189,3 +189,30 @@ An independent model tester reviewed the changes of existing tests up to c64ab16
 | The histories keep their LUN on a tmpfs | Accepted. It removes latency that the tests did not control, and changes no fault or assertion. |
 | `permission_check_adds_no_read` compares the mode of 100 opens | Stricter: the sum had tolerated another read in 49 of 50. |
 | Two tests of late commands fix whether the LUN has admitted the command | As strict. An abort may execute an admitted command, but only before the fence. |
+
+## The fixes after release 0.4.0
+
+A model that wrote none of the changes read every change since 73d72e92 to existing tests, checkers, mutants, CI stages and the manual, and to the cases
+of the open bugs of 0.4.0. It built nothing. Verdicts are by reading unless a run is named.
+
+| change | verdict |
+| --- | --- |
+| `2712` has 16 nodes instead of 64, and a quarter of the limit | **Weaker.** The reads grow with the square of the nodes (0.4.0: 71 MB/s on 16 in one run, 1,090 reported on 64), so the limit is four times as lax. |
+| `2657` is merged into `2703` | **Weaker.** The quota may return after five lease periods instead of three. |
+| `2512` calls `lseek` after a truncation that took 0.5 s | **Weaker.** It would pass if every push were late. Bug 3143 is that remainder. |
+| `RemovalProgressTest` replaces the cases 2662, 2663, 2701, 2702 and 2711 | Each shape remains, and every inode must be freed. **Narrower:** a queue of 156 entries, one fencing mode, and no real mount. |
+| `712` zeroed a request list that 0.4.0 leaves valid; `226` accepted `ESPIPE` from any plain call; `2943` allowed 60 s for 15; the merged `2615` lost no append | Weaker, and tightened after the review. The original cases 2555, 2615, 2659, 2803, 2856, 2861 and 2943 passed on 3067a539. |
+| Seven expected failures at the limits are intermittent, with wider patterns | The required results are the same. A fix no longer shows as `XPASS`. |
+| Tests with the label `single_thread` do not run under ThreadSanitizer | As strict. They run in both other builds. In a run, the guard ended `LabelsTest` with SIGSYS when a child started a thread. |
+| The rule for bug 2422 | Justified by the fix of 2321. It covers the directory's whole block, and the whole seed, because refusals are recorded by block. |
+| The rules for `EBUSY`, `ENOSPC`, `F_GETLK` and usage counters | Stricter: each accepts a subset of what it did. |
+| The usage check | Stricter. It skipped every seed with a link, a moved directory or a removed tree. It now waits for recounts, and skips only a seed that shows bug 3121. |
+| The orphan check passes over a directory that leaves its queue with a link | Justified: a spill (2711) does not free it. |
+| The snapshot reader turns the reserved time into `EIO` | As strict: a fault must explain it, as before. Users get a time in 1970 instead of the error (2618). |
+| `CounterThroughOpenDescriptors` requires 65 instead of 120; `ReadWritePublishesShareOneCommand` allows a write per heartbeat | Justified costs of 2431 and 3140. No test measures the counter with read leases. |
+| The delegation tests moved to the fixture with read leases | As strict. The crash test no longer waits for idleness, and adds another range. |
+| The variants with `no_default_permissions` are deleted | Justified by 2413. On 0.4.0, `701` already failed the rename to an unused name too, in both variants (one run each), so neither shows its original fix. |
+| Followers' tests, and half of the simulated kernels, set `size_suspension=on`; two shrink tests miss a push; `1016` expects the true size | Justified by 1901, 2561 and 2551. The default has variants of its own. |
+| `116`, `226`, `948` and `1203` expect refusals; `1501` calls `setsid`; restricted nodes set `allow_unsupported_host` | Justified by the fixes of 116, 226 and 2440. Each refusal has a test. |
+| `309` polls with `access`; `2561` polls instead of sleeping; `2659` advances a clock first; `2922` repeats its statement; merged duplicates; mutants that follow the code | As strict. |
+| The manual | Weaker only by a stated fix: followers (1901), repeated locks (2431), `MAP_SHARED` without root (116), io_uring (226), `ENFILE` (227), a move's count (2706), and the waits and refusals of `remove-tree` (2658, 2711, 2854). The bound of quotas now also excepts hard links, which is an open bug. |

@@ -9,6 +9,9 @@ Status RejoinChecker::CheckSubmission(const LunCommand& command, uint64_t stray_
     return {};
   }
   ProcessState& state = states_[command.process];
+  if (state.initiator.empty()) {
+    RecordInitiator(command);
+  }
   const uint64_t checksum = ComputeChecksum(command.data, 0);
   const int* const send_count = state.send_counts.Find(checksum);
   state.send_counts.Insert(checksum, send_count != nullptr ? *send_count + 1 : 1);
@@ -30,8 +33,18 @@ Status RejoinChecker::CheckSubmission(const LunCommand& command, uint64_t stray_
   return {};
 }
 
+void RejoinChecker::RecordInitiator(const LunCommand& command) {
+  ProcessState& state = states_.at(command.process);
+  for (auto& [process, other] : states_) {
+    if (other.initiator == command.initiator && !process->HasCrashed()) {
+      state.shares_initiator = other.shares_initiator = true;
+    }
+  }
+  state.initiator = command.initiator;
+}
+
 bool RejoinChecker::IsExplained(const ProcessState& state) const {
-  return explained_incarnations_.contains(state.incarnation) ||
+  return state.shares_initiator || explained_incarnations_.contains(state.incarnation) ||
          (state.was_backup_refused &&
           (state.was_slot_refused ||
            !view_.ReadRecord<Slot>(Superblock::GetSlotAddress(state.slot))));

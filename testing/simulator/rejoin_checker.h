@@ -11,6 +11,7 @@ namespace diskbound {
 
 // The causes are:
 // - a takeover by another process;
+// - another running process with the same initiator, whose registration replaces the node's;
 // - damage in both the node's slot and its backup;
 // - a refusal that hides the outcome of a compare-and-write: of its repetition, or of a later read;
 // - plain writes with an unknown outcome, on a LUN that cannot be drained.
@@ -34,6 +35,8 @@ class RejoinChecker {
     Incarnation incarnation;
     SlotIndex slot;
     uint64_t initial_stray_write_count = 0;
+    std::string initiator;
+    bool shares_initiator = false;
     bool was_slot_refused = false;
     bool was_backup_refused = false;
     // How often each image has been sent, by checksum, and the sectors that got any.
@@ -41,6 +44,7 @@ class RejoinChecker {
     BoundedCache<SectorNumber, bool> swapped_sectors{kRememberedSwapCount};
   };
 
+  void RecordInitiator(const LunCommand& command);
   [[nodiscard]] bool IsExplained(const ProcessState& state) const;
 
   const VolumeView& view_;

@@ -1,7 +1,7 @@
 """B13: 16 idle nodes with 5,500 open files each leave the LUN's bandwidth to the lab's load.
 
 The lab needs 3.0 of the modest profile's 3.5 GB/s, so 64 idle nodes may read 100 MB/s, and
-these their share of that. In the control, each node has 2,500 open files.
+the reads grow with the square of the nodes. In the control, each node has 2,500 open files.
 """
 
 import sys
@@ -46,4 +46,4 @@ def check_idle_nodes_read_little(cluster):
     initial_count = count_read_bytes(cluster)
     time.sleep(SAMPLE_SECONDS)
     rate = (count_read_bytes(cluster) - initial_count) // SAMPLE_SECONDS // 1_000_000
-    expect_true(rate < 100 * NODE_COUNT / 64, f"the idle nodes read {rate} MB/s")
+    expect_true(rate < 100 * (NODE_COUNT / 64) ** 2, f"the idle nodes read {rate} MB/s")

@@ -49,6 +49,11 @@ TEST_P(SpaceWaitTakeoverTest, NodeThatIsTakenOverWhileItWaitsForSpaceDoesNotRepo
     }
     cluster.RecordFault(2 * cluster.GetLeasePeriod());
     world.RunFor(cluster.GetLeasePeriod() / 100);
+    // The delayed read belongs to a background task, and the volume is still full.
+    if (write->has_value()) {
+      EXPECT_EQ((**write)->error, ENOSPC);
+      continue;
+    }
     ASSERT_EQ(cluster.Run(1, {.type = kUnlink, .entry = victim}).error, 0);
     world.RunFor(cluster.GetLeasePeriod() * 8 / 5);
     ASSERT_EQ(cluster.GetTakeoverCount(), 1);

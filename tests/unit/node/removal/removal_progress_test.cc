@@ -124,12 +124,24 @@ class RemovalProgressTest : public ProjectFixture {
     EXPECT_EQ(report.used_inode_count, inode_count);
     EXPECT_EQ(report.orphan_inode_count, 0);
   }
+  // Returns the parent of each directory below `id`, which is in a snapshot.
+  std::map<InodeId, InodeId> ReadParents(InodeId id) {
+    const auto listing = Run(second_.ListDirectory(root_, id)).value();
+    std::map<InodeId, InodeId> parents = {{id, listing->parent}};
+    for (const DirectoryEntry& entry : listing->entries) {
+      const Attributes child = Run(second_.Lookup(root_, {id, entry.name})).value();
+      if (S_ISDIR(child.mode)) {
+        parents.merge(ReadParents(child.id));
+      }
+    }
+    return parents;
+  }
   static uint64_t GetSpillCount() { return GetBranchCount("tree_removal.trees_spilled"); }
 
   // Has the name, and so the slot, of `first_`.
   Filesystem restarted_{process_, first_device_, process_, "first"};
 };
-INSTANTIATE_TEST_SUITE_P(Fencing, RemovalProgressTest, testing::Values(false), GetFencingModeName);
+INSTANTIATE_TEST_SUITE_P(Fencing, RemovalProgressTest, testing::Bool(), GetFencingModeName);
 
 // Bugs 2662 and 2701.
 TEST_P(RemovalProgressTest, WideTreeIsFreed) {
@@ -178,13 +190,19 @@ TEST_P(RemovalProgressTest, OneNodeContinuesTheRemovalsOfTwo) {
 TEST_P(RemovalProgressTest, SnapshotIsUnchangedBySpills) {
   CreateChains(/*chain_count=*/30, /*depth=*/3, /*side_count=*/6);
   TakeSnapshot("p", "s");
-  const Tree tree = ReadSnapshotTree("p/.snapshots/s");
+  const Tree tree = ReadSnapshotTree(first_, "p/.snapshots/s");
   const uint64_t spill_count = GetSpillCount();
   RemoveTree("p/t", first_);
   WaitForReclamation();
   EXPECT_GT(GetSpillCount(), spill_count);
   CheckVolume();
   EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), tree);
+  // A spill directory is in no snapshot.
+  const InodeId top = LookUpPath(second_, "p/.snapshots/s/t")->id;
+  const std::map<InodeId, InodeId> parents = ReadParents(top);
+  for (const auto& [id, parent] : parents) {
+    ASSERT_TRUE(id == top || parents.contains(parent));
+  }
   ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
   ExpectFreedWithin(6 * kLeasePeriod);
 }

@@ -11,8 +11,7 @@ WRITE_SIZE = 1 << 20
 WRITE_COUNT = 20
 
 
-# The node commits buffered writes after about 2 s, which a slow machine may need for the calls.
-@register_case(wrong_result=r"used_bytes is 20971520,", is_intermittent=True)
+@register_case()
 def check_quota_limits_moved_directory(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     for directory in ("p", "job"):

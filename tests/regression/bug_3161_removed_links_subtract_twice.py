@@ -19,7 +19,7 @@ def read_settled_report(cluster, path):
     return not report["is_counting"] and report
 
 
-@register_case(wrong_result=r"the files have \d+ bytes,", is_intermittent=True)
+@register_case()
 def check_quota_holds_during_removal(cluster):
     (root,) = cluster.start_nodes("node")
     os.makedirs(f"{root}/p/tree/copy")

@@ -14,9 +14,7 @@ def read_settled_report(cluster, path):
     return not report["is_counting"] and report
 
 
-@register_case(
-    wrong_result=r"used_bytes of the empty project, and a write: \(3145728, 'EDQUOT'\)"
-)
+@register_case()
 def check_deletion_frees_quota(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/p")

@@ -21,7 +21,7 @@ def exchange_paths(first, second):
         raise OSError(ctypes.get_errno(), "renameat2")
 
 
-@register_case(wrong_result=r"the exchange: 'EDQUOT',")
+@register_case()
 def check_exchange_within_quota(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/p")

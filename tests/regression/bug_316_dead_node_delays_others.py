@@ -9,12 +9,16 @@ from harness import BackgroundCall, expect_true, register_case, write_file
 
 def expect_create_before_takeover(cluster, directory):
     os.mknod(f"{directory}/unrelated")
-    expect_true("live" in cluster.list_slot_states("peer"), "the create waited for the takeover")
+    expect_true(
+        "live" in cluster.list_slot_states("peer"), "the create waited for the takeover"
+    )
 
 
 @register_case()
 def check_rename_with_two_recalls(cluster):
-    node, peer = cluster.start_nodes("node", "peer", mount_options="read_leases=on", lease_seconds=20)
+    node, peer = cluster.start_nodes(
+        "node", "peer", mount_options="read_leases=on", lease_seconds=20
+    )
     for name in ("running/job", "failed"):
         os.makedirs(f"{node}/{name}")
     # A contents key requires a directory that has been unchanged for 10 s.

@@ -338,9 +338,7 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
   const auto tree = trees_.find(id);
   if (tree == trees_.end()) {
     missing_tree_ = id;
-    count_timeout_ = to && HasQuota(session_, to)
-                         ? std::max(kTreeWalkTimeout, node_.volume.GetTiming().lease_period / 2)
-                         : kTreeWalkTimeout;
+    is_target_limited_ = to && HasQuota(session_, to);
     co_return MakeError(ErrorKind::kLockHeld);
   }
   if (from) {
@@ -348,28 +346,50 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
   }
   if (to) {
     transaction.GetAllocationLog().moved_usage[*to] += tree->second.count.usage;
-    // These files are charged after the commit. The commit hook admits the others beside them.
-    Usage stored_usage;
-    for (const auto& [project, usage] : tree->second.stored_usage) {
-      stored_usage += project != to || !from ? usage : Usage();
-    }
-    CO_ASSIGN_OR_RETURN(QuotaGate::Admission admission,
-                        co_await node_.quotas.AdmitEntry(session_, *to, stored_usage));
-    transaction.OnEnd([admission](Transaction::AttemptResult) mutable { admission.reset(); });
   }
   CountBranch("quota.directory_transferred");
   transfers_.push_back({id, from, to, transaction.GetEpoch()});
   co_return Status();
 }
 
+Task<Status> DirectoryTransfers::AdmitStoredFiles(Transaction& transaction) {
+  // An exchange also takes files out of each project.
+  UsageChanges changes;
+  for (const Transfer& transfer : transfers_) {
+    for (const auto& [project, usage] : trees_.at(transfer.directory).stored_usage) {
+      changes[project] += transfer.source ? -usage : Usage();
+      if (transfer.target) {
+        changes[*transfer.target] += usage;
+      }
+    }
+  }
+  for (auto& [project, change] : changes) {
+    const Usage moved = transaction.GetAllocationLog().moved_usage[project];
+    change +=
+        Usage{std::min<int64_t>(moved.block_count, 0), std::min<int64_t>(moved.inode_count, 0)};
+    CO_ASSIGN_OR_RETURN(QuotaGate::Admission admission,
+                        co_await node_.quotas.AdmitEntry(session_, project, change));
+    transaction.OnEnd([admission](Transaction::AttemptResult) mutable { admission.reset(); });
+  }
+  co_return Status();
+}
+
 Task<Status> DirectoryTransfers::CountMissingTree() {
+  // The count sees only committed blocks.
+  if (is_target_limited_) {
+    CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(
+        node_, session_, [](const File& file) { return !file.IsUnstored(); }));
+  }
+  const Duration timeout =
+      is_target_limited_ ? std::max(kTreeWalkTimeout, node_.volume.GetTiming().lease_period / 2)
+                         : kTreeWalkTimeout;
   const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
   CountedTree& tree = trees_[id];
   const auto add_file = [&](const StoredProjectFile& file) -> Task<Status> {
     tree.stored_usage[file.project] += file.usage;
     co_return Status();
   };
-  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, count_timeout_);
+  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout);
 }
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {

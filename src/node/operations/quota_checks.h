@@ -42,6 +42,9 @@ class DirectoryTransfers {
   // Makes `transaction` transfer what is below the directory `id`. Fails with kLockHeld if
   // CountMissingTree must precede the next attempt.
   Task<Status> AddMove(Transaction& transaction, InodeId id, InodeId source, InodeId target);
+  // Follows the last AddMove. Admits the files that satisfy HasStoredProject, which are charged
+  // only after the commit. The commit hook admits the others beside them.
+  Task<Status> AdmitStoredFiles(Transaction& transaction);
   [[nodiscard]] bool HasMissingTree() const { return missing_tree_.has_value(); }
   Task<Status> CountMissingTree();
   // Follows the commit. A failure is only logged.
@@ -67,7 +70,8 @@ class DirectoryTransfers {
   Session& session_;
   std::map<InodeId, CountedTree> trees_;
   std::optional<InodeId> missing_tree_;
-  Duration count_timeout_{};
+  // Whether `missing_tree_` moves into a project with a quota.
+  bool is_target_limited_ = false;
   std::vector<Transfer> transfers_;
 };
 

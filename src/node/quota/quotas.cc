@@ -76,7 +76,13 @@ class UsagePlan {
     if (source && HasStoredProject(before)) {
       CO_RETURN_IF_ERROR(co_await CheckStoredProject(*source, target != source));
     }
-    if (source) {
+    // The project may have lost its last link, and must not stay charged for the others.
+    if (source && after.link_count > 1 && after.link_count < before.link_count &&
+        HasQuota(session_, source)) {
+      inexact_projects.insert(*source);
+    }
+    // The recount that follows the removal of a tree omits the files that have no link outside it.
+    if (source && (target || !transaction_.GetRemovedTree())) {
       changes[*source] += -GetChargedUsage(id, before);
     }
     if (target) {

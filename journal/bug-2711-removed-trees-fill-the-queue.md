@@ -13,3 +13,8 @@ The remover's limit let one directory fill it, so that no child could add its ow
 **Test.** `RemovalProgressTest`, with a queue of 156 entries, and `spec/tree_removal.pml`. They replace five cases on real mounts that took one to four minutes each.
 
 **Cost.** Each directory's leaves are read twice. A large removal signals space pressure, so all nodes heartbeat faster while it runs.
+
+**The original cases**, once each on the fix: 2701 passed in 21 s, and 2663 in 72 s. 2711 passed in 94 s in a PID namespace of its own. Outside one, on a host
+with a load average over 100, its command exceeded the case's 200 s: each of the 21,000 calls took 13 ms, while the remover kept up. The probable cause, not traced,
+is the search of all processes for mount points ([bug 2140](bug-2140-remove-tree-below-a-mount.md)).
+A node that the binary of 0.4.0 had left with a full queue deleted a file 2.4 s after its mount with the fix, and had freed the 20,000 trees after 12 s.

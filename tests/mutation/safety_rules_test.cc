@@ -204,10 +204,13 @@ TEST_P(SafetyRuleTest, RestartedHostDrainsBeforeItFreesItsPool) {
 
 INSTANTIATE_TEST_SUITE_P(Fencing, SafetyRuleTest, testing::Bool(), GetFencingModeName);
 
-// Only with reservations do peers free a pool.
-TEST(LateRecovererTest, DoesNotFreeAPoolAgainAfterItsBlocksWereReused) {
+using LateRecovererTest = testing::TestWithParam<uint64_t>;
+
+// Only with reservations do peers free a pool. A second release does harm only if every block of a
+// pool record has been reused, which depends on the seed.
+TEST_P(LateRecovererTest, DoesNotFreeAPoolAgainAfterItsBlocksWereReused) {
   SimulatedCluster cluster(
-      1, {.node_count = 3, .lun = {.has_reservations = true, .command_timeout = 120s}});
+      GetParam(), {.node_count = 3, .lun = {.has_reservations = true, .command_timeout = 120s}});
   World& world = cluster.GetWorld();
   const Duration lease_period = cluster.GetLeasePeriod();
   ASSERT_OK(cluster.MountAll());
@@ -237,6 +240,8 @@ TEST(LateRecovererTest, DoesNotFreeAPoolAgainAfterItsBlocksWereReused) {
   world.RunFor(3 * lease_period);
   ASSERT_OK(cluster.CheckVolumeCopy(true));
 }
+
+INSTANTIATE_TEST_SUITE_P(, LateRecovererTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
 }  // namespace diskbound

@@ -151,6 +151,17 @@ TEST_P(CachedAclTest, ChangeOfTheFlagsRecallsTheDirectoryKey) {
   EXPECT_EQ(RunForErrno(first_.MakeNode(root_, {inner_, "file"}, S_IFREG)), EPERM);
 }
 
+// The volume's first protected directory also causes a cut, which can hide a missing recall.
+TEST_P(CachedAclTest, ChangeOfTheFlagsOfASecondDirectoryRecallsItsKey) {
+  const InodeId other = MakeDirectory(MakeName("other"));
+  ASSERT_OK(Run(ChangeAttributes(second_, other, {.flags = ProtectionFlags{true}})));
+  ASSERT_OK(Run(first_.MakeNode(root_, MakeName("after the cut"), S_IFREG)));
+  ASSERT_NO_FATAL_FAILURE(CacheInner());
+  ASSERT_OK(Run(ChangeAttributes(second_, inner_, {.flags = ProtectionFlags{true}})));
+  EXPECT_FALSE(IsEntryCached(inner_name_));
+  EXPECT_EQ(RunForErrno(first_.MakeNode(root_, {inner_, "file"}, S_IFREG)), EPERM);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, CachedAclTest, testing::Values(false), GetFencingModeName);
 
 }  // namespace

@@ -216,6 +216,9 @@ TEST_P(UnreadableSlotCutTest, NodeKeepsNoSlotWhoseBackupIsRefused) {
   ASSERT_OK(Run(first_.Unmount()));
   RefuseBackupWrites(SlotIndex(0));
   ASSERT_OK(Run(first_.Mount()));
+  const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+  EXPECT_EQ(view.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value().state,
+            SlotState::kFree);
   // The creator joins later, and never reads that slot.
   lun_.SetInterceptor([](const LunCommand& command, CommandPlan& plan) {
     if (command.initiator == "third") {

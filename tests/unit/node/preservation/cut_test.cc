@@ -215,7 +215,9 @@ TEST_P(UnreadableSlotCutTest, OwnerIsSealedIfTheBackupNamesItsPredecessor) {
 TEST_P(UnreadableSlotCutTest, NodeKeepsNoSlotWhoseBackupIsRefused) {
   ASSERT_OK(Run(first_.Unmount()));
   RefuseBackupWrites(SlotIndex(0));
+  TakeBranchCounts();
   ASSERT_OK(Run(first_.Mount()));
+  EXPECT_EQ(TakeBranchCounts()["join.slot_without_backup_freed"], 1);
   const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
   EXPECT_EQ(view.ReadRecord<Slot>(Superblock::GetSlotAddress(SlotIndex(0))).value().state,
             SlotState::kFree);

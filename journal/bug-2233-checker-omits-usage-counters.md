@@ -6,7 +6,7 @@
 
 **Cause.** It takes every record in an allocated block, apart from inodes, for a part of a directory, which no change of a file's contents needs.
 
-**Fix.** A refusal of a usage counter by a full thin pool explains `ENOSPC` from any change on that node. A medium error there explains only the error of a change of a name or of attributes, as in 0.4.0.
+**Fix.** A refusal of a usage counter by a full thin pool explains `ENOSPC` from any change on that node. Since the fix of bug 3100, a medium error there explains no error.
 Release 0.4.0 accepted the refusal of any record of a directory too, which was too wide; counters now have their own `SectorUse`.
 
 **Test.** `HistoryCheckerTest.FullThinPoolCanRefuseTheUsageCounterOfAWrite`.

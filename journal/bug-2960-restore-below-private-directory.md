@@ -1,6 +1,6 @@
 # Bug 2960: `restore` exposes files to the owner of a private directory above them
 
-**Found by** an independent model tester. **State:** open. Release 0.4.0 has it too.
+**Found by** an independent model tester. Release 0.4.0 has it too.
 
 **Symptom.** A user's directory has the mode 0700, and contains one that only root may enter. That one is removed, and the user creates their own under its name.
 `restore` from a snapshot copies root's files into it, and the user reads those whose modes allow it.

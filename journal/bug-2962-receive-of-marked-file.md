@@ -1,6 +1,6 @@
 # Bug 2962: a series that moves or links a marked file cannot be received
 
-**Found by** an independent model tester. **State:** open. Release 0.4.0 dropped the mark, and received such a series.
+**Found by** an independent model tester. Release 0.4.0 dropped the mark, and received such a series.
 
 **Symptom.** A file has the mark of lost writes in the base. Then `repair` rebuilds its directory, or a directory with another link of it moves into the project.
 `send -i` exits with 0, but `receive` fails at that backup, even into a new directory. So no later backup of the series can be received either.

@@ -1,6 +1,6 @@
 # Bug 2963: a user's `receive` fails at a backup that it has received already
 
-**Found by** an independent model tester. **State:** open. Release 0.4.0 does not have it.
+**Found by** an independent model tester. Release 0.4.0 does not have it.
 
 **Symptom.** A user receives with `--no-owner` a tree in which a mode such as 0070 denies the owner a directory, or a file with user attributes.
 The first `receive` succeeds. The next one, which names the whole series, gives `EACCES` in the first snapshot.

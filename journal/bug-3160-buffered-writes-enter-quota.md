@@ -14,6 +14,4 @@ charges it without a check. The rename or link of the file itself commits them f
 
 **Test.** Case 3160. The control calls `fsync` first.
 
-**State:** open.
-
 **Fix.** A rename into a project with a quota first commits the node's buffered writes, and so waits for them. A peer's writes count once it has committed them, as elsewhere.

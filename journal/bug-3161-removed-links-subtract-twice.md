@@ -14,6 +14,4 @@ again. `UsagePlan::CheckStoredProject` requests another recount, but the limit a
 
 **Test.** Case 3161. The control has no second links.
 
-**State:** open.
-
 **Fix.** The remover's unlink of a file's last link subtracts nothing, as in 0.4.0. The requested recount omits the file.

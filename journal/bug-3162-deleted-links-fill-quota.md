@@ -14,6 +14,4 @@ and `UsagePlan::CheckStoredProject` requests no recount for it. [Bug 3121](bug-3
 
 **Test.** Case 3162. In the control the file has one link outside.
 
-**State:** open.
-
 **Fix.** An unlink that leaves two or more links of a file that is charged to a project with a quota requests that project's recount. Without a link there, the file then counts in no project, which is bug 3121. The cost is a recount after such deletions.

@@ -13,6 +13,4 @@ two links each, and succeeds otherwise.
 
 **Test.** Case 3163. The control has no second links.
 
-**State:** open.
-
 **Fix.** The linked files of both directories of an exchange are admitted together, by their difference.

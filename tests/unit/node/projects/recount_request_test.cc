@@ -33,6 +33,8 @@ class RecountRequestTest : public QuotaFixture {
     });
     process_.Spawn(run(std::move(call)));
     world_.RunFor(3 * kLeasePeriod);
+    // Replaces the interceptor, which refers to local variables.
+    StallFirst();
     ASSERT_TRUE(has_committed);
   }
   void ExpectUsageAfterRecounts(const std::string& path, int block_count, int file_count) {
@@ -53,8 +55,13 @@ INSTANTIATE_TEST_SUITE_P(Fencing, RecountRequestTest, testing::Values(false), Ge
 TEST_P(RecountRequestTest, NodeFailsAfterItHasRemovedATree) {
   MakeTree();
   const EntryName entry = GetEntry("p/d");
+  TakeBranchCounts();
   InterruptAfterCommit(first_.RemoveTree(root_, entry));
   ExpectUsageAfterRecounts("p", 1, 1);
+  // The usage must come from a recount, for the request that preceded the commit.
+  auto counts = TakeBranchCounts();
+  EXPECT_EQ(counts["quota.recount_requested"], 1);
+  EXPECT_EQ(counts["quota.project_counted"], 1);
   Heal();
 }
 
@@ -103,6 +110,22 @@ TEST_P(RecountRequestTest, MovesShareTheirRequestsAndRecounts) {
   auto counts = TakeBranchCounts();
   EXPECT_EQ(counts["quota.recount_requested"], 2);
   EXPECT_EQ(counts["quota.project_counted"], 2);
+}
+
+TEST_P(RecountRequestTest, LoweredRequestIsPendingUntilItsCountIsStored) {
+  MakeTree();
+  const SectorNumber sector = GetId("p/kept").GetAddress().sector;
+  MovePath("p/d", "q/d");
+  // The count of `p` is postponed after the node has lowered the request.
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  TakeBranchCounts();
+  world_.RunFor(kLeasePeriod);
+  ASSERT_GT(TakeBranchCounts()["quota.recount_postponed"], 0);
+  EXPECT_EQ(ReadProject("p").usage_state, project_protocol::UsageState::kCounting);
+  Heal();
+  ExpectUsageAfterRecounts("p", 1, 1);
 }
 
 // Bug 2206.

@@ -197,10 +197,12 @@ of the open bugs of 0.4.0. It built nothing. Verdicts are by reading unless a ru
 
 | change | verdict |
 | --- | --- |
-| `2712` has 16 nodes instead of 64, and a quarter of the limit | **Weaker.** The reads grow with the square of the nodes (0.4.0: 71 MB/s on 16 in one run, 1,090 reported on 64), so the limit is four times as lax. |
-| `2657` is merged into `2703` | **Weaker.** The quota may return after five lease periods instead of three. |
-| `2512` calls `lseek` after a truncation that took 0.5 s | **Weaker.** It would pass if every push were late. Bug 3143 is that remainder. |
-| `RemovalProgressTest` replaces the cases 2662, 2663, 2701, 2702 and 2711 | Each shape remains, and every inode must be freed. **Narrower:** a queue of 156 entries, one fencing mode, and no real mount. |
+| `2712` has 16 nodes instead of 64, and had a quarter of the limit | Weaker, and tightened to a sixteenth. The reads grow with the square of the nodes (0.4.0: 71 MB/s on 16 in one run, 1,090 reported on 64). |
+| `2657` is merged into `2703`, which allowed five lease periods for three | Weaker, and tightened. |
+| `2512` calls `lseek` after a truncation that took 0.5 s | **Weaker**, since bug 3143 is open. It now requires one of its 20 rounds to need no `lseek`. |
+| `RejoinChecker` accepts rejoins of two running processes with one initiator (bug 3200) | Justified, but **wider than its cause**: it holds for any number of rejoins, and without reservations. Only tests that share an initiator are affected, and no random seed. |
+| `SpaceWaitTakeoverTest` passes over a read if the write returns before the unlink (bug 3200) | The old test was wrong: the volume is full then, and it requires `ENOSPC`. It does not count the reads that reach the takeover. |
+| `RemovalProgressTest` replaces the cases 2662, 2663, 2701, 2702 and 2711 | Each shape remains, and every inode must be freed. **Narrower:** a queue of 156 entries, and no real mount. [Three originals were repeated](bug-2711-removed-trees-fill-the-queue.md); 2711 exceeded its timeout once. |
 | `712` zeroed a request list that 0.4.0 leaves valid; `226` accepted `ESPIPE` from any plain call; `2943` allowed 60 s for 15; the merged `2615` lost no append | Weaker, and tightened after the review. The original cases 2555, 2615, 2659, 2803, 2856, 2861 and 2943 passed on 3067a539. |
 | Seven expected failures at the limits are intermittent, with wider patterns | The required results are the same. A fix no longer shows as `XPASS`. |
 | Tests with the label `single_thread` do not run under ThreadSanitizer | As strict. They run in both other builds. In a run, the guard ended `LabelsTest` with SIGSYS when a child started a thread. |

@@ -16,9 +16,11 @@
 
 **Fix.**
 
-1. If an ancestor shares its process group with neither the locker nor a child, it may have adopted that child. One with a terminal is taken for an interactive shell.
+1. **Tried and undone.** An ancestor without a terminal that shares its process group with neither the locker nor a child counted as a possible adopter. That also refused every later
+   job of a runner that gives each job a process group, which two tests of `LostLockTest` forbid. `/proc` does not show whether a process is a subreaper, so the two look the same.
+   This half stays open, as an expected failure.
 2. An orphan is exempt only if its last lock conflicts with the last one of the lost handle. The list in `/dev/shm` stores that too.
 
-**Cost.** A runner without a terminal that gives each job a process group has its later jobs refused until the lost lock is closed. So is a daemon that only shares a lost shared lock.
+**Cost.** A daemon that only shares a lost shared lock is refused until that lock is closed.
 
 **Test.** `tests/regression/bug_2981_missed_orphans.py`.

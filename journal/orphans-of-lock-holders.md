@@ -31,10 +31,10 @@ Only the last was built.
 ## What is left
 
 - A subreaper that shares its jobs' session, process group and cgroup, and is not the node's, looks like any job runner. Its orphans are not refused.
-- Nor are those of a subreaper with a terminal, if they have a new process group in its session. It looks like an interactive shell.
+- Nor are those of a subreaper, if they have a new process group in its session and cgroup. They look like the jobs of a shell or a runner (bug 2981).
 - Nor is a worker that has left both the holder's session and its cgroup, as a service that it has asked systemd to start.
 - Until the lost lock is closed, unrelated processes that meet the conditions get `EIO`: a later daemon from the same login, a later child of a container's
-  process 1, or a job that the holder's runner starts in a new session or process group without a new cgroup.
+  process 1, or a job that the holder's runner starts in a new session without a new cgroup.
 
 ## Cost
 

@@ -129,16 +129,13 @@ bool OrphanInspection::MayBeAdopted(const LockOrigin& origin) const {
   if (!MayBeAncestorOf(origin, ids_.parent_id)) {
     return false;
   }
-  if (ReadCgroupPath(ids_.parent_id) != cgroup_) {
+  if (ReadCgroupPath(ids_.parent_id) != cgroup_ ||
+      (ids_.group_id == origin.group_id && ids_.group_id != parent_ids_.group_id)) {
     return true;
   }
   // A terminal's session ends with the program that has started it.
-  if (ids_.session_id != parent_ids_.session_id) {
-    return ids_.session_id != ids_.process_id || !ReadProcessStart(ids_.process_id).has_terminal;
-  }
-  // An interactive shell gives each of its own jobs a process group.
-  return ids_.group_id != parent_ids_.group_id && origin.group_id != parent_ids_.group_id &&
-         (ids_.group_id == origin.group_id || !ReadProcessStart(ids_.parent_id).has_terminal);
+  return ids_.session_id != parent_ids_.session_id &&
+         !(ids_.session_id == ids_.process_id && ReadProcessStart(ids_.process_id).has_terminal);
 }
 
 bool OrphanInspection::MayHaveInheritedDescriptor(const LockOrigin& origin) const {

@@ -20,3 +20,5 @@ reservations. Mounting that node again ends both.
 | Let idle nodes read their journal periodically, and rejoin | Not built. A brief refusal would then cost an idle node its locks. |
 
 **Tests.** `LostJournalCutTest`, and `tests/regression/bug_2430_lost_journal_stops_snapshots.py`.
+
+A tester then found that a node which had been writing still stops changes of the catalog: bug 3144.

@@ -13,7 +13,7 @@ All six are open, and need no failure of a node. The load led to 2903 and 2906, 
 | [2902](bug-2902-unnamed-file-of-removed-directory.md) | An `O_TMPFILE` file of a removed directory has no quota. |
 | [2904](bug-2904-directory-leaves-removed-tree.md) | A directory that leaves a removed tree counts in no project. |
 | [2905](bug-2905-metadata-uses-root-reserve.md) | Other users' changes of attributes take root's reserve. |
-| [2903](bug-2903-full-comparison-after-move.md), [2906](bug-2906-snapshot-deletion-forces-full-comparison.md) | `snapshot diff` compares all files without a documented cause. |
+| [2903](bug-2617-full-comparison-after-move.md), [2906](bug-2906-snapshot-deletion-forces-full-comparison.md) | `snapshot diff` compares all files without a documented cause. |
 
 ## What ran
 

@@ -4,7 +4,7 @@
 
 **Found by** an independent model tester of 0.4.0.
 
-**Symptom.** Of 32 nodes that rename directories between two projects, some time out after 40 s.
+**Symptom.** Of 32 nodes that rename directories between two projects, some time out after 40 s. So did an `mkdir` between those renames, in one of four runs.
 
 **Cause,** from reading the code. Each winner's cut ends the other nodes' attempts, and with them their claims.
 

@@ -43,6 +43,10 @@ void PrintSummary(const LoadStatistics& load, const LunStatistics& lun, double s
              GetRatio(load.unlinked_tile_count, seconds), inode_count,
              GetRatio(lun.total.read_count + lun.total.write_count + lun.total.caw_count, seconds),
              GetMilliseconds(lun.latency_sum) / seconds / 1e3);
+  if (!load.scene_latencies.empty()) {
+    fmt::print(" scene_p50_ms={:.0f} scene_p99_ms={:.0f}", GetPercentile(load.scene_latencies, 50),
+               GetPercentile(load.scene_latencies, 99));
+  }
   if (!load.listing_latencies.empty()) {
     fmt::print(" listing_p50_ms={:.0f} listing_max_ms={:.0f}",
                GetPercentile(load.listing_latencies, 50),

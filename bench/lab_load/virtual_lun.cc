@@ -99,4 +99,22 @@ void VirtualLun::CountCommand(const Command& command, IoStatus status, std::stri
   }
 }
 
+Task<IoStatus> VirtualLink::Execute(Command command) {
+  if (!is_connected_) {
+    return WaitForever();
+  }
+  return jitter_ + read_jitter_ > Duration::zero() ? ExecuteWithJitter(command)
+                                                   : lun_.Execute(command);
+}
+
+Task<IoStatus> VirtualLink::ExecuteWithJitter(Command command) {
+  const IoStatus status = co_await lun_.Execute(command);
+  Duration delay(runtime_.GenerateRandom(jitter_.count() + 1));
+  if (command.kind == Command::Kind::kRead) {
+    delay += Duration(runtime_.GenerateRandom(read_jitter_.count() + 1));
+  }
+  co_await runtime_.Sleep(delay);
+  co_return status;
+}
+
 }  // namespace diskbound::lab_load

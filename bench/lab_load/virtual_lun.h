@@ -81,27 +81,36 @@ class VirtualLun final : public BlockDevice {
 // One node's connection to the LUN.
 class VirtualLink final : public BlockDevice {
  public:
-  VirtualLink(Runtime& runtime, BlockDevice& lun) : lun_(lun), lost_commands_(runtime) {}
+  VirtualLink(Runtime& runtime, BlockDevice& lun)
+      : runtime_(runtime), lun_(lun), lost_commands_(runtime) {}
 
+  // Delays each command by a uniformly distributed time up to `jitter`, and each read by another
+  // one up to `read_jitter`.
+  void SetJitter(Duration jitter, Duration read_jitter) {
+    jitter_ = jitter;
+    read_jitter_ = read_jitter;
+  }
   // Commands that start after this call never complete.
   void Disconnect() { is_connected_ = false; }
 
   [[nodiscard]] uint64_t GetSectorCount() const override { return lun_.GetSectorCount(); }
-  Task<IoStatus> Execute(Command command) override {
-    return is_connected_ ? lun_.Execute(command) : WaitForever();
-  }
+  Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return lun_.Drain(); }
   [[nodiscard]] bool HasReservations() const override { return false; }
   Task<Status> Register(uint64_t key) override { return lun_.Register(key); }
   Task<Status> PreemptAndAbort(uint64_t key) override { return lun_.PreemptAndAbort(key); }
 
  private:
+  Task<IoStatus> ExecuteWithJitter(Command command);
   Task<IoStatus> WaitForever() {
     co_await lost_commands_.Wait();
     co_return IoStatus::kUnknown;
   }
 
+  Runtime& runtime_;
   BlockDevice& lun_;
+  Duration jitter_{};
+  Duration read_jitter_{};
   bool is_connected_ = true;
   // Never notified.
   WaitQueue lost_commands_;

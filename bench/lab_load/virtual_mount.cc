@@ -52,7 +52,12 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
       caller_{.uid = options.uid, .gid = options.uid},
       link_(runtime, device),
       filesystem_(runtime, link_, *this, fmt::format("node-{}", index),
-                  /*io_timeout=*/std::nullopt, {.uses_read_leases = options.read_leases == "on"}) {}
+                  /*io_timeout=*/std::nullopt, {.uses_read_leases = options.read_leases == "on"}) {
+  if (index % options.jitter_node_interval == 0) {
+    link_.SetJitter(ConvertSeconds(options.jitter_ms / 1e3),
+                    ConvertSeconds(options.read_jitter_ms / 1e3));
+  }
+}
 
 Task<> VirtualMount::Mount() { RequireSuccess(co_await filesystem_.Mount()); }
 

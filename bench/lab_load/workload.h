@@ -10,10 +10,6 @@
 
 namespace diskbound::lab_load {
 
-inline Duration ConvertSeconds(double seconds) {
-  return Duration(static_cast<int64_t>(seconds * 1e9));
-}
-
 class Workload {
  public:
   Workload(Runtime& runtime, BlockDevice& device, const Options& options);

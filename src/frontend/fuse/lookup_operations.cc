@@ -38,7 +38,7 @@ Task<Result<Attributes>> LookUpWithRetries(Request& request, const EntryName& en
 Task<Status> IncludeWritesForOverlay(Request& request, Attributes& attributes) {
   MountState& mount = request.GetMount();
   const KernelInode inode = {attributes.id, mount.node_ids.FindNodeId({attributes.id})};
-  if (mount.kernel_cache.ReceivesPushes(inode) ||
+  if (!mount.may_have_overlay || mount.kernel_cache.ReceivesPushes(inode) ||
       !(attributes.is_write_locked || mount.kernel_cache.IsOpen(inode))) {
     co_return Status();
   }

@@ -76,6 +76,8 @@ class Kernel {
   virtual Duration GetThreadCpuTime(pid_t thread_id) = 0;
   // Whether the kernel has sent a request that the node has not received.
   virtual bool HasQueuedRequest() = 0;
+  // Increases only when the node has received all requests that the kernel has queued.
+  [[nodiscard]] virtual uint64_t GetEmptyQueueCount() const { return 0; }
   // Whether so many requests are unanswered that the kernel may withhold asynchronous ones, which
   // HasQueuedRequest does not show.
   [[nodiscard]] virtual bool MayWithholdRequests() const = 0;

@@ -93,7 +93,10 @@ Task<> WaitForForcedReplies(CachedFile& file) {
 Task<> WaitForQueuedRequests(Runtime& runtime, Kernel& kernel) {
   // The queue of a busy mount is never empty, but each sleep lets a batch of requests arrive.
   constexpr int kMaxBatchCount = 128;
-  for (int count = 0; count < kMaxBatchCount && kernel.HasQueuedRequest(); ++count) {
+  const uint64_t empty_queue_count = kernel.GetEmptyQueueCount();
+  for (int count = 0; count < kMaxBatchCount && kernel.GetEmptyQueueCount() == empty_queue_count &&
+                      kernel.HasQueuedRequest();
+       ++count) {
     co_await runtime.Sleep(std::chrono::microseconds(20));
   }
 }

@@ -28,6 +28,8 @@ class LinuxKernel final : public Kernel {
   [[nodiscard]] bool IsRefreshThread(pid_t thread_id);
   // `fuse_descriptor` is the session's descriptor of /dev/fuse, or -1 once that is no longer read.
   void SetDescriptor(int fuse_descriptor) { fuse_descriptor_ = fuse_descriptor; }
+  // Says that a read of that descriptor has found no request.
+  void RecordEmptyQueue() { ++empty_queue_count_; }
   [[nodiscard]] bool HasRunningInvalidation() const { return running_invalidation_count_ > 0; }
   // Whether `thread_id` runs WriteDirtyPages, which opens the file.
   bool IsWritebackThread(pid_t thread_id);
@@ -43,6 +45,7 @@ class LinuxKernel final : public Kernel {
   ThreadState GetThreadState(pid_t thread_id) override;
   Duration GetThreadCpuTime(pid_t thread_id) override;
   bool HasQueuedRequest() override;
+  [[nodiscard]] uint64_t GetEmptyQueueCount() const override { return empty_queue_count_; }
   [[nodiscard]] bool MayWithholdRequests() const override;
   [[nodiscard]] uint64_t GetPageSize() const override;
   void RetireInode(KernelInode inode) override;
@@ -58,6 +61,7 @@ class LinuxKernel final : public Kernel {
   // At most the limit that the kernel has granted.
   const size_t background_limit_;
   int fuse_descriptor_ = -1;
+  uint64_t empty_queue_count_ = 0;
   std::list<pid_t> refresh_thread_ids_;
   size_t running_invalidation_count_ = 0;
   std::vector<const pid_t*> writeback_thread_ids_;

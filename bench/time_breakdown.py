@@ -6,13 +6,16 @@ Requires root, 32 cores and 64 GB of memory. Exits with 1 after a wrong answer o
 
 import argparse
 import json
+import os
 import random
 import statistics
 import subprocess
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,6 +23,8 @@ from typing import Any
 # The nodes create the directories during the first seconds.
 WARMUP_SECONDS = 3
 WINDOW_SECONDS = 8
+# The load must outlast the second reading of the counters.
+DURATION_SECONDS = 15
 SAMPLE_PERIOD_SECONDS = 0.001
 # x86-64 numbers.
 SYSTEM_CALL_NAMES = {"257": "create", "1": "write", "18": "write", "74": "fsync", "264": "rename"}
@@ -42,14 +47,20 @@ PARTS = {
 
 
 @dataclass
+class NodeCounters:
+    time: float
+    # The count and total seconds of each kind of request and command.
+    kinds: dict[str, tuple[int, float]]
+
+
+@dataclass
 class Counters:
     time: float
     # For each group of threads: the seconds on a CPU, and those in a run queue.
     schedules: dict[str, tuple[float, float]]
-    # For each node: the count and total seconds of each kind of request and command.
-    nodes: list[dict[str, tuple[int, float]]]
     # The first line of /proc/stat.
     ticks: list[int]
+    nodes: list[NodeCounters]
 
 
 def list_threads(pid: int) -> list[Path]:
@@ -62,23 +73,23 @@ def read_schedule(threads: list[Path]) -> tuple[float, float]:
     return sum(int(row[0]) for row in rows) / 1e9, sum(int(row[1]) for row in rows) / 1e9
 
 
-def read_node_counters(binary: Path, mount: Path) -> dict[str, tuple[int, float]]:
+def read_node_counters(binary: Path, mount: Path) -> NodeCounters:
     rows = json.loads(subprocess.check_output([binary, "stats", "--json", mount]))
-    return {
+    kinds = {
         f"{row['layer']} {row['kind']}": (row["count"], row["count"] * row["mean_seconds"])
         for row in rows
     }
+    return NodeCounters(time.monotonic(), kinds)
 
 
 def read_counters(binary: Path, mounts: list[Path], groups: dict[str, list[Path]]) -> Counters:
-    with ThreadPoolExecutor(len(mounts)) as executor:
-        nodes = list(executor.map(lambda mount: read_node_counters(binary, mount), mounts))
-    return Counters(
-        time.monotonic(),
-        {name: read_schedule(threads) for name, threads in groups.items()},
-        nodes,
-        [int(word) for word in Path("/proc/stat").read_text().split()[1:9]],
-    )
+    with ThreadPoolExecutor(8) as executor:
+        return Counters(
+            time.monotonic(),
+            {name: read_schedule(threads) for name, threads in groups.items()},
+            [int(word) for word in Path("/proc/stat").read_text().split()[1:9]],
+            list(executor.map(lambda mount: read_node_counters(binary, mount), mounts)),
+        )
 
 
 def classify_thread(thread: Path) -> str:
@@ -92,9 +103,8 @@ def classify_thread(thread: Path) -> str:
     return f"{call} {'in node' if 'request_wait' in function else 'kernel lock'}"
 
 
-def sample_threads(threads: list[Path]) -> Counter[str]:
+def sample_threads(threads: list[Path], deadline: float) -> Counter[str]:
     states: Counter[str] = Counter()
-    deadline = time.monotonic() + WINDOW_SECONDS
     while time.monotonic() < deadline:
         states.update(map(classify_thread, random.choices(threads, k=8)))
         time.sleep(SAMPLE_PERIOD_SECONDS)
@@ -105,13 +115,14 @@ def print_breakdown(
     start: Counters, stop: Counters, states: Counter[str], groups: dict[str, list[Path]]
 ) -> None:
     seconds = stop.time - start.time
-    counts: dict[str, list[int]] = {}
+    counts: dict[str, list[float]] = {}
     durations: dict[str, float] = {}
     for before, after in zip(start.nodes, stop.nodes, strict=True):
-        for kind, (count, duration) in after.items():
-            old_count, old_duration = before.get(kind, (0, 0.0))
-            counts.setdefault(kind, []).append(count - old_count)
-            durations[kind] = durations.get(kind, 0) + duration - old_duration
+        scale = seconds / (after.time - before.time)
+        for kind, (count, duration) in after.kinds.items():
+            old_count, old_duration = before.kinds.get(kind, (0, 0.0))
+            counts.setdefault(kind, []).append((count - old_count) * scale)
+            durations[kind] = durations.get(kind, 0) + (duration - old_duration) * scale
     # The scenes and scratch files are among the renames.
     renames = sorted(counts["fuse rename"])
     file_count = sum(renames)
@@ -137,7 +148,7 @@ def print_breakdown(
     ticks = [after - before for before, after in zip(start.ticks, stop.ticks, strict=True)]
     print(
         f" files per node: median {statistics.median(renames):.0f}, "
-        f"10th percentile {renames[len(renames) // 10]}, least {renames[0]}; "
+        f"10th percentile {renames[len(renames) // 10]:.0f}, least {renames[0]:.0f}; "
         f"idle {(ticks[3] + ticks[4]) / sum(ticks):.0%}, steal {ticks[7] / sum(ticks):.0%}"
     )
 
@@ -153,23 +164,31 @@ def print_report(part: str, phase: dict[str, Any]) -> None:
     )
 
 
+@contextmanager
+def raise_priority() -> Iterator[None]:
+    """Keeps the load from delaying the samples."""
+    os.nice(-10)
+    try:
+        yield
+    finally:
+        os.nice(10)
+
+
 def measure_load(binary: Path, directory: Path, part: str) -> None:
     thread_count, options = PARTS[part]
     mounts = sorted((directory / "mnt").iterdir())
-    options += f" --threads {thread_count} --duration {WARMUP_SECONDS + WINDOW_SECONDS + 3}s"
+    options += f" --threads {thread_count} --duration {DURATION_SECONDS}s"
     options += " --quiet --json --depth 6 --uid 65534"
     command = [str(binary), "bench", "publish", "--cluster", str(directory), *options.split()]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as load:
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as load, raise_priority():
         time.sleep(WARMUP_SECONDS)
         # The load generator starts the publishers of tiles before its other threads.
-        threads = list_threads(load.pid)[1:]
-        publisher_count = thread_count * len(mounts)
-        groups = {"publishers": threads[:publisher_count], "other load": threads[publisher_count:]}
-        for name, pattern in (("nodes", "node-*.pid"), ("disk server", "disk-server.pid")):
-            pids = [int(path.read_text()) for path in (directory / "run").glob(pattern)]
-            groups[name] = [thread for pid in pids for thread in list_threads(pid)]
+        groups = {"publishers": list_threads(load.pid)[1 : 1 + thread_count * len(mounts)]}
+        node_pids = [int(path.read_text()) for path in (directory / "run").glob("node-*.pid")]
+        groups["event loops"] = [list_threads(pid)[0] for pid in node_pids]
+        groups["disk server"] = list_threads(int((directory / "run/disk-server.pid").read_text()))
         start = read_counters(binary, mounts, groups)
-        states = sample_threads(groups["publishers"])
+        states = sample_threads(groups["publishers"], start.time + WINDOW_SECONDS)
         stop = read_counters(binary, mounts, groups)
         report = load.communicate()[0]
     if load.returncode != 0:

@@ -1,5 +1,6 @@
 #include "frontend/fuse/admin_operations.h"
 
+#include "frontend/fuse/dispatch.h"
 #include "frontend/linux/mount_table.h"
 
 namespace diskbound {
@@ -62,37 +63,54 @@ Task<Result<Bytes>> RunAdminOperation(Request& request, fuse_ino_t node_id,
                                          Bytes(argument.begin(), argument.end()));
 }
 
+// Copies the result on `handle` from `message.offset` on into `message`. Returns the reply's size.
+Result<size_t> CopyResultPart(MountState& mount, uint64_t handle, Message& message) {
+  const auto result = mount.admin_results.find(handle);
+  if (result == mount.admin_results.end() || message.offset > result->second.size()) {
+    return MakeError(EINVAL);
+  }
+  message.total_size = result->second.size();
+  message.size = std::min(message.data.size(), message.total_size - message.offset);
+  std::ranges::copy(std::span(result->second).subspan(message.offset, message.size),
+                    message.data.begin());
+  if (message.offset + message.size == message.total_size) {
+    mount.admin_results.erase(result);
+  }
+  return offsetof(Message, data) + message.size;
+}
+
+Task<Status> RunAdminCommand(Request& request, fuse_ino_t node_id, uint64_t handle,
+                             std::unique_ptr<Message> message) {
+  Result<Bytes> result = co_await RunAdminOperation(request, node_id, *message);
+  *message = {.error_code = result ? 0 : result.error().code};
+  if (!result) {
+    const std::string text = result.error().ToString();
+    result = Bytes(text.begin(), text.end());
+  }
+  request.GetMount().admin_results[handle] = std::move(*result);
+  CO_ASSIGN_OR_RETURN(const size_t size, CopyResultPart(request.GetMount(), handle, *message));
+  request.Reply(fuse_reply_ioctl, 0, message.get(), size);
+  co_return Status();
+}
+
 }  // namespace
 
-Task<Status> RunAdminCommand(Request& request, fuse_ino_t node_id, uint64_t handle, Bytes input) {
-  const auto message = std::make_unique<Message>();
+void DispatchAdminCommand(fuse_req_t request, fuse_ino_t node_id, uint64_t handle,
+                          std::string_view input) {
+  auto message = std::make_unique<Message>();
   std::memcpy(message.get(), input.data(), std::min(input.size(), sizeof(Message)));
-  if (message->size > message->data.size()) {
-    co_return MakeError(EINVAL);
+  const bool is_valid = message->size <= message->data.size();
+  if (is_valid && message->operation != Operation::kContinue) {
+    SpawnRequest<RunAdminCommand>(request, node_id, handle, std::move(message));
+    return;
   }
-  auto& results = request.GetMount().admin_results;
-  if (message->operation != Operation::kContinue) {
-    Result<Bytes> result = co_await RunAdminOperation(request, node_id, *message);
-    *message = {.error_code = result ? 0 : result.error().code};
-    if (!result) {
-      const std::string text = result.error().ToString();
-      result = Bytes(text.begin(), text.end());
-    }
-    results[handle] = std::move(*result);
+  // A further part of a result needs no Request, which would read the caller's authority again.
+  MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  if (const auto size = is_valid ? CopyResultPart(mount, handle, *message) : MakeError(EINVAL)) {
+    fuse_reply_ioctl(request, 0, message.get(), *size);
+  } else {
+    fuse_reply_err(request, size.error().code);
   }
-  const auto result = results.find(handle);
-  if (result == results.end() || message->offset > result->second.size()) {
-    co_return MakeError(EINVAL);
-  }
-  message->total_size = result->second.size();
-  message->size = std::min(message->data.size(), message->total_size - message->offset);
-  std::ranges::copy(std::span(result->second).subspan(message->offset, message->size),
-                    message->data.begin());
-  if (message->offset + message->size == message->total_size) {
-    results.erase(result);
-  }
-  request.Reply(fuse_reply_ioctl, 0, message.get(), offsetof(Message, data) + message->size);
-  co_return Status();
 }
 
 }  // namespace diskbound

@@ -20,6 +20,7 @@ void AddBackupHandlers(AdminHandlers& handlers);
 void AddProjectHandlers(AdminHandlers& handlers);
 
 // Answers admin_protocol::kCommand with the argument `input` on the open directory `handle`.
-Task<Status> RunAdminCommand(Request& request, fuse_ino_t node_id, uint64_t handle, Bytes input);
+void DispatchAdminCommand(fuse_req_t request, fuse_ino_t node_id, uint64_t handle,
+                          std::string_view input);
 
 }  // namespace diskbound

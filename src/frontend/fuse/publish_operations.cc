@@ -72,8 +72,7 @@ void DispatchIoctl(fuse_req_t request, fuse_ino_t node_id, Command command, void
     return;
   }
   if ((flags & FUSE_IOCTL_DIR) != 0 && static_cast<uint32_t>(command) == admin_protocol::kCommand) {
-    const auto* const bytes = static_cast<const uint8_t*>(input);
-    SpawnRequest<RunAdminCommand>(request, node_id, file->fh, Bytes(bytes, bytes + input_size));
+    DispatchAdminCommand(request, node_id, file->fh, {static_cast<const char*>(input), input_size});
     return;
   }
   if ((flags & FUSE_IOCTL_DIR) != 0 &&

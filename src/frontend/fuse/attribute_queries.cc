@@ -136,9 +136,8 @@ Task<Result<Attributes>> QueryAttributes(Request& request, fuse_ino_t node_id, b
   if (is_directory) {
     CO_RETURN_IF_ERROR(co_await WaitForBlockedFiles(request, call, inode.id));
   }
-  bool is_permission_check =
-      mount.kernel.IsRefreshThread(thread_id) ||
-      (is_directory && !mount.may_have_overlay && call.ChecksOnlyPermissions());
+  bool is_permission_check = mount.kernel.IsRefreshThread(thread_id) ||
+                             (!mount.may_have_overlay && call.ChecksOnlyPermissions());
   // stat(2) sends the same request for the directories of its path as for its result. A stacked
   // filesystem such as overlayfs also uses the result inside calls that return no attributes.
   if (!is_permission_check &&

@@ -98,10 +98,14 @@ Task<IoStatus> AdmissionDevice::ExecutePart(CommandClass& command_class, Command
     }
   }
   const Instant send_time = runtime_.Now();
+  const uint64_t sequence = command_class.jitter.RecordSend(send_time);
   const IoStatus status = co_await device_.Execute(command);
   if (status == IoStatus::kOk || status == IoStatus::kMiscompare) {
     ++command_class.answer_count;
-    command_class.window.AddSample(command.GetSize(), send_time, runtime_.Now());
+    const Instant now = runtime_.Now();
+    command_class.jitter.RecordCompletion(sequence, now);
+    command_class.window.SetJitter(command_class.jitter.GetJitter());
+    command_class.window.AddSample(command.GetSize(), send_time, now);
   }
   if (&command_class == data_writes_) {
     write_completed_.NotifyAll();

@@ -7,6 +7,7 @@
 #include "base/synchronization.h"
 #include "device/block_device.h"
 #include "device/congestion_window.h"
+#include "device/jitter_estimator.h"
 
 namespace diskbound {
 
@@ -79,6 +80,7 @@ class AdmissionDevice final : public BlockDevice {
         : window(window_size, delay_threshold) {}
 
     CongestionWindow window;
+    JitterEstimator jitter;
     size_t cost_in_flight = 0;
     size_t queued_cost = 0;
     uint64_t answer_count = 0;

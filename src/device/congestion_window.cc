@@ -32,6 +32,9 @@ constexpr double kShareHeadroomFactor = 1.25;
 // Limits the harm of a share that is too high. Few nodes, with larger shares, need no lower bound.
 constexpr size_t kMaxShareSize = 8 * CongestionWindow::kMinSize;
 
+// The lowest of many periods' means is about this many standard errors below the true mean.
+constexpr int kBaseErrorFactor = 2;
+
 constexpr int kNoiseAveragingCount = 32;
 // Nodes that start and stop writing cause noise too, up to this fraction of the threshold with
 // the smallest window. Larger windows mean fewer nodes, and proportionally less of it.
@@ -63,42 +66,63 @@ void CongestionWindow::AddSample(size_t byte_count, Instant send_time, Instant n
     return;
   }
   const bool is_large = std::exchange(period_byte_count_, 0) / period_sample_count_ >= kMinSize;
-  const Duration round_trip =
-      std::exchange(period_sum_, {}) / std::exchange(period_sample_count_, 0);
-  UpdateBaseLatency(round_trip, now);
+  const PeriodMean mean = {period_sum_ / period_sample_count_, period_sample_count_};
+  period_sum_ = {};
+  period_sample_count_ = 0;
+  const Duration round_trip = mean.round_trip;
+  UpdateBaseLatency(mean, now);
   const Duration period = now - std::max(period_start_, now - kFullNoiseBacklogTime);
   const Duration busy_time = is_limiting_ ? std::min(period, 2 * round_trip) : Duration();
   backlog_time_ += busy_time - kBacklogDecayFactor * (period - busy_time);
   backlog_time_ = std::clamp(backlog_time_, Duration(), kFullNoiseBacklogTime);
-  AdjustSize(round_trip, std::max(base_latency_, is_large ? lowest_large_round_trip_ : Duration()));
+  AdjustSize(
+      round_trip, GetSamplingError(mean),
+      std::max(GetUpperBound(base_latency_), is_large ? lowest_large_round_trip_ : Duration()));
   period_start_ = now;
   is_limiting_ = false;
 }
 
-void CongestionWindow::UpdateBaseLatency(Duration round_trip, Instant now) {
+double CongestionWindow::GetBacklogFactor() const {
+  return 1.0 * backlog_time_ / kFullNoiseBacklogTime;
+}
+
+Duration CongestionWindow::GetSamplingError(const PeriodMean& mean) const {
+  // During a long backlog the noise covers the jitter, and counting it twice would lengthen the
+  // queue.
+  const double weight = 1 - GetBacklogFactor() * GetBacklogFactor();
+  return std::chrono::duration_cast<Duration>(jitter_ * weight / std::sqrt(mean.sample_count));
+}
+
+Duration CongestionWindow::GetUpperBound(const PeriodMean& mean) const {
+  return mean.round_trip + kBaseErrorFactor * GetSamplingError(mean);
+}
+
+void CongestionWindow::UpdateBaseLatency(const PeriodMean& mean, Instant now) {
   if (epoch_decrease_count_ >= kMinEpochDecreaseCount && now - epoch_start_ >= kMinEpochDuration) {
-    base_latency_ = std::exchange(epoch_minimum_, Duration::max());
+    base_latency_ = std::exchange(epoch_minimum_, {});
     epoch_start_ = now;
     epoch_decrease_count_ = 0;
   }
-  lowest_round_trip_ = std::min(lowest_round_trip_, round_trip);
-  epoch_minimum_ = std::min(epoch_minimum_, round_trip);
-  base_latency_ = std::min(base_latency_, round_trip);
+  for (PeriodMean* minimum : {&lowest_round_trip_, &epoch_minimum_, &base_latency_}) {
+    if (GetUpperBound(mean) < GetUpperBound(*minimum)) {
+      *minimum = mean;
+    }
+  }
 }
 
-void CongestionWindow::AdjustSize(Duration round_trip, Duration base_latency) {
+void CongestionWindow::AdjustSize(Duration round_trip, Duration sampling_error,
+                                  Duration base_latency) {
   const Duration min_threshold = std::max(delay_threshold_, base_latency / 3);
   const Duration fall = std::exchange(previous_round_trip_, round_trip) - round_trip;
   if (backoff_period_ < kDecreasePeriod) {
     noise_ += (std::clamp(fall, Duration(), min_threshold) - noise_) / kNoiseAveragingCount;
   }
   const Duration ignored_noise = min_threshold / kIgnoredNoiseDivisor * kMinSize / size_;
-  const double backlog_factor = std::min(1.0, 1.0 * backlog_time_ / kFullNoiseBacklogTime);
   const auto noise = std::chrono::duration_cast<Duration>(
-      std::max(noise_ - ignored_noise, Duration()) * backlog_factor);
+      std::max(noise_ - ignored_noise, Duration()) * GetBacklogFactor());
   const auto threshold = std::max(min_threshold, kPeakNoiseFactor * noise) *
                          std::pow(1.0 * size_ / kMinSize, kThresholdExponent);
-  const Duration delay = round_trip - base_latency;
+  const Duration delay = round_trip - base_latency - sampling_error;
   is_starting_ = is_starting_ && delay < threshold / 2;
   if (is_starting_) {
     size_ += is_limiting_ ? size_ / kStartGrowthDivisor : 0;
@@ -119,8 +143,9 @@ void CongestionWindow::AdjustSize(Duration round_trip, Duration base_latency) {
     const bool is_fast = periods_without_queue_ == kPeriodsBeforeFastGrowth;
     size_ += kAdditiveIncrease + size_ / (is_fast ? kFastGrowthDivisor : kSlowGrowthDivisor);
   }
-  const double share_size = kShareHeadroomFactor * bandwidth_share_ *
-                            std::chrono::duration<double>(lowest_round_trip_).count();
+  const double share_size =
+      kShareHeadroomFactor * bandwidth_share_ *
+      std::chrono::duration<double>(GetUpperBound(lowest_round_trip_)).count();
   const auto min_size =
       static_cast<size_t>(std::clamp<double>(share_size, kMinSize, kMaxShareSize));
   size_ = std::clamp(size_, min_size, kMaxSize);

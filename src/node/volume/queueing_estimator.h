@@ -25,13 +25,15 @@ class QueueingEstimator {
     delay_ += (latency - base_latency_ - delay_) / kAveragingCount;
   }
 
-  // Omits a quarter of the base latency, which an idle device's jitter can reach.
-  [[nodiscard]] Duration GetDelay() const {
-    return std::max(delay_ - base_latency_ / 4, Duration());
+  // Omits the mean by which `jitter`, from JitterEstimator, lifts the latency above its minimum,
+  // and at least a quarter of the base latency, which an idle device's latency can vary by.
+  [[nodiscard]] Duration GetDelay(Duration jitter) const {
+    return std::max(delay_ - std::max(base_latency_ / 4, kJitterFactor * jitter), Duration());
   }
 
  private:
   static constexpr int kIdleRoundTrips = 16;
+  static constexpr int kJitterFactor = 2;
   static constexpr int kAveragingCount = 16;
 
   Instant last_sample_time_{};

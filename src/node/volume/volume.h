@@ -7,6 +7,7 @@
 #include "base/latency_histogram.h"
 #include "base/task_group.h"
 #include "device/block_device.h"
+#include "device/jitter_estimator.h"
 #include "format/superblock.h"
 #include "node/volume/damage.h"
 #include "node/volume/outage_tracker.h"
@@ -37,7 +38,9 @@ class Volume {
   [[nodiscard]] const Timing& GetTiming() const { return timing_; }
   // The recent duration of a one-sector command. Retry intervals are multiples of it.
   [[nodiscard]] Duration GetLatency() const { return latency_; }
-  [[nodiscard]] Duration GetCawQueueingDelay() const { return caw_queueing_.GetDelay(); }
+  [[nodiscard]] Duration GetCawQueueingDelay() const {
+    return caw_queueing_.GetDelay(caw_jitter_.GetJitter());
+  }
   // The number of commands of Priority::kMetadata that calls of Filesystem have in flight.
   [[nodiscard]] size_t GetMetadataCommandCount() const { return metadata_command_count_; }
   // Whether compare-and-writes queue and this node is busy. A speculative command would then delay
@@ -114,6 +117,7 @@ class Volume {
   const Duration io_timeout_;
   Duration latency_ = std::chrono::microseconds(500);
   QueueingEstimator caw_queueing_;
+  JitterEstimator caw_jitter_;
   size_t metadata_command_count_ = 0;
   OutageTracker outages_;
   // By Command::Kind, without heartbeats and unmaps.

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/concurrency.h"
 #include "support/timed_device.h"
 #include "testing/simulator/world.h"
 
@@ -16,12 +17,34 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kBandwidth = TimedDevice::kBandwidth;
 
+// One node's path to the LUN, which can add jitter of its own.
+class DelayingPath final : public MemoryDevice {
+ public:
+  DelayingPath(Runtime& runtime, BlockDevice& lun)
+      : MemoryDevice(0), runtime_(runtime), lun_(lun) {}
+
+  Task<IoStatus> Execute(Command command) override {
+    const IoStatus status = co_await lun_.Execute(command);
+    if (jitter > 0ns) {
+      co_await runtime_.Sleep(Duration(runtime_.GenerateRandom(jitter.count())));
+    }
+    co_return status;
+  }
+
+  Duration jitter{};
+
+ private:
+  Runtime& runtime_;
+  BlockDevice& lun_;
+};
+
 // Each node is an AdmissionDevice on the one LUN.
 class AdmissionLoadTest : public testing::Test {
  protected:
   struct Node {
-    Node(Runtime& runtime, BlockDevice& lun) : device(runtime, lun) {}
+    Node(Runtime& runtime, BlockDevice& lun) : path(runtime, lun), device(runtime, path) {}
 
+    DelayingPath path;
     AdmissionDevice device;
     uint64_t byte_count = 0;
     bool is_stopped = false;
@@ -87,6 +110,30 @@ class AdmissionLoadTest : public testing::Test {
     return result;
   }
 
+  // 64 nodes take turns to write files of 64 MiB, at 3 GB/s in all. Returns the p99 of a file's
+  // duration. The paths of the nodes whose index is a multiple of `node_interval` have `jitter`.
+  Duration MeasureFileP99(size_t node_interval, Duration jitter) {
+    AddNodes(64, 0, bulk_write_);
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index].path.jitter = index % node_interval == 0 ? jitter : 0ns;
+      nodes_[index].device.SetClusterLoad(3e9, nodes_.size());
+    }
+    world_.Start(process_, SendCawBursts(5000, 2));
+    std::vector<std::shared_ptr<std::optional<Duration>>> files;
+    for (size_t index = 0; index < 5 * nodes_.size(); ++index) {
+      files.push_back(world_.Start(process_, WriteFile(nodes_[index % nodes_.size()])));
+      world_.RunFor(64 * kMaxTransferSize * 1ns / 3);
+    }
+    world_.RunFor(10s);
+    // A node's first file includes the slow start.
+    std::vector<Duration> durations;
+    for (const auto& file : std::span(files).subspan(nodes_.size())) {
+      durations.push_back(file->value());
+    }
+    std::ranges::sort(durations);
+    return durations[durations.size() * 99 / 100];
+  }
+
   std::vector<uint8_t> buffer_ = std::vector<uint8_t>(kMaxTransferSize);
   const Sector sector_{};
   const Command bulk_write_{
@@ -108,6 +155,15 @@ class AdmissionLoadTest : public testing::Test {
       co_await node.device.Execute(command);
       node.byte_count += command.GetSize();
     }
+  }
+
+  Task<Duration> WriteFile(Node& node) {
+    const Instant start_time = process_.Now();
+    std::vector<Task<IoStatus>> writes;
+    std::generate_n(std::back_inserter(writes), 64,
+                    [&] { return node.device.Execute(bulk_write_); });
+    co_await WhenAll(std::move(writes));
+    co_return process_.Now() - start_time;
   }
 
   Task<> SendHeartbeat() {
@@ -233,6 +289,25 @@ TEST_F(AdmissionLoadTest, JitterDoesNotCloseTheWindow) {
   lun_.jitter = 3ms;
   AddNodes(8, 16, bulk_write_);
   EXPECT_GT(Measure(1s, 3s).transfer_utilization, 0.9);
+}
+
+TEST_F(AdmissionLoadTest, JitterOfAllPathsDoesNotSlowDownFiles) {
+  EXPECT_LT(MeasureFileP99(/*node_interval=*/1, /*jitter=*/2ms), 400ms);
+}
+
+TEST_F(AdmissionLoadTest, JitterOfSomePathsDoesNotSlowDownTheirFiles) {
+  EXPECT_LT(MeasureFileP99(/*node_interval=*/8, /*jitter=*/6ms), 400ms);
+}
+
+TEST_F(AdmissionLoadTest, OverloadWithJitterKeepsHeartbeatsShort) {
+  AddNodes(64, 4, bulk_write_);
+  for (Node& node : nodes_) {
+    node.path.jitter = 2ms;
+    node.device.SetClusterLoad(kBandwidth, 64);
+  }
+  const Measurement result = Measure(3s, 3s);
+  EXPECT_GT(result.transfer_utilization, 0.95);
+  EXPECT_LT(result.heartbeat_p99, 30ms);
 }
 
 TEST_F(AdmissionLoadTest, BurstsOfCawsDoNotCloseTheDataWindows) {

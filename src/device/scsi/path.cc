@@ -8,6 +8,16 @@
 
 namespace diskbound::scsi {
 
+namespace {
+
+// A command would otherwise wait for the running check, and then for the next. A check starts at
+// most this often per round trip, so concurrent commands still share one.
+constexpr int kMaxSharedCheckCount = 4;
+// INQUIRY and MODE SENSE.
+constexpr size_t kMaxCommandsPerCheck = 2;
+
+}  // namespace
+
 // Shared by a sender, which can time out or be destroyed, and the channel's callback.
 struct Path::Exchange {
   std::shared_ptr<CommandCopies> copies;
@@ -92,20 +102,46 @@ Task<Reply> Path::ConfirmReply(const Request& request, Reply reply, SendState se
 }
 
 Task<Status> Path::ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout) {
-  while (is_shared_check_running_ && passed_check_number_ <= earlier_number) {
-    if (runtime_.Now() >= deadline || !co_await shared_check_finished_.WaitFor(timeout)) {
+  const uint64_t initial_failed_check_count = failed_check_count_;
+  while (failed_check_count_ == initial_failed_check_count) {
+    const bool has_passed = passed_check_number_ > earlier_number;
+    // An earlier check may yet report a remapping that has ended before the later one.
+    if (has_passed && (shared_checks_.empty() || shared_checks_.begin()->first > earlier_number)) {
+      co_return {};
+    }
+    const Instant now = runtime_.Now();
+    if (now >= deadline || (!is_in_service_ && shared_checks_.empty())) {
       break;
     }
+    const bool needs_check = !has_passed && is_in_service_ &&
+                             shared_checks_.upper_bound(earlier_number) == shared_checks_.end();
+    const std::optional<Instant> start_time = needs_check ? GetNextCheckTime() : std::nullopt;
+    if (start_time && *start_time <= now) {
+      CO_RETURN_IF_ERROR(co_await RunSharedCheck(timeout));
+    } else {
+      co_await shared_check_finished_.WaitFor(start_time ? *start_time - now : timeout);
+    }
   }
-  if (passed_check_number_ > earlier_number) {
-    co_return {};
+  co_return MakeError(ErrorKind::kUnavailable, "path {} has not confirmed its LUN", info_.name);
+}
+
+std::optional<Instant> Path::GetNextCheckTime() const {
+  if (shared_checks_.empty()) {
+    return runtime_.Now();
   }
-  if (!is_in_service_ || runtime_.Now() >= deadline) {
-    co_return MakeError(ErrorKind::kUnavailable, "path {} has not confirmed its LUN", info_.name);
+  if (std::ssize(shared_checks_) >= kMaxSharedCheckCount || IsStalled() ||
+      GetFreeSlotCount(Priority::kMetadata) < kMaxCommandsPerCheck) {
+    return std::nullopt;
   }
-  is_shared_check_running_ = true;
-  const absl::Cleanup finish_check = [this] {
-    is_shared_check_running_ = false;
+  return shared_checks_.rbegin()->second + shared_check_duration_ / kMaxSharedCheckCount;
+}
+
+Task<Status> Path::RunSharedCheck(Duration timeout) {
+  // CheckIdentity takes that number before it suspends.
+  const auto check = shared_checks_.emplace(started_check_number_ + 1, runtime_.Now()).first;
+  const absl::Cleanup finish_check = [&] {
+    shared_check_duration_ = runtime_.Now() - check->second;
+    shared_checks_.erase(check);
     shared_check_finished_.NotifyAll();
   };
   co_return co_await CheckIdentity(timeout);
@@ -233,6 +269,7 @@ Task<Status> Path::CheckIdentity(Duration timeout) {
     identity_check_time_ = runtime_.Now();
   } else {
     ++identity_epoch_;
+    ++failed_check_count_;
     LeaveService(status.error().message);
   }
   on_change_();
@@ -286,13 +323,18 @@ size_t Path::GetInFlightCount() const {
   return std::reduce(in_flight_counts_.begin(), in_flight_counts_.end());
 }
 
-bool Path::HasCapacity(Priority priority) const {
+size_t Path::GetFreeSlotCount(Priority priority) const {
   constexpr size_t kMaxCountPerPriority = 32;
   const size_t limit =
       priority == Priority::kHeartbeat
           ? kMaxCountPerPriority
           : std::clamp<size_t>(info_.queue_depth / 2, 2, kMaxCountPerPriority + 1) - 1;
-  return in_flight_counts_[static_cast<size_t>(priority)] < limit;
+  size_t count = in_flight_counts_[static_cast<size_t>(priority)];
+  // The checks beyond the first must not take a heartbeat's slot.
+  if (priority == Priority::kMetadata && !shared_checks_.empty()) {
+    count += (shared_checks_.size() - 1) * kMaxCommandsPerCheck;
+  }
+  return limit - std::min(count, limit);
 }
 
 }  // namespace diskbound::scsi

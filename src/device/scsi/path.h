@@ -3,6 +3,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -107,7 +108,7 @@ class Path : public std::enable_shared_from_this<Path> {
   [[nodiscard]] size_t GetInFlightCount() const;
   // Data and metadata each get under half of the kernel's queue, so that neither starves the other
   // and a heartbeat never waits for a slot.
-  [[nodiscard]] bool HasCapacity(Priority priority) const;
+  [[nodiscard]] bool HasCapacity(Priority priority) const { return GetFreeSlotCount(priority) > 0; }
 
   // The reservation key under which this path may carry writes, or 0.
   uint64_t confirmed_key = 0;
@@ -124,8 +125,12 @@ class Path : public std::enable_shared_from_this<Path> {
   Task<Reply> Transmit(Request request, Priority priority, Duration timeout,
                        std::shared_ptr<CommandCopies> copies);
   // Like CheckIdentity, but shares any check that follows the one with `earlier_number`.
-  // Starts none after `deadline`.
+  // Starts none after `deadline`. The shared checks up to `earlier_number` must pass too.
   Task<Status> ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout);
+  [[nodiscard]] size_t GetFreeSlotCount(Priority priority) const;
+  // When the next shared check may start, or nothing if a running one must end first.
+  [[nodiscard]] std::optional<Instant> GetNextCheckTime() const;
+  Task<Status> RunSharedCheck(Duration timeout);
   static Task<> RunConcurrentCheck(std::shared_ptr<Path> path, uint64_t earlier_number,
                                    Duration timeout);
   // Fails with ENOTSUP if `reply`, the answer to MODE SENSE, reports an enabled write cache.
@@ -154,7 +159,11 @@ class Path : public std::enable_shared_from_this<Path> {
   // The last check to which the path has reported a disabled write cache.
   uint64_t cache_check_number_ = 0;
   std::optional<Instant> unit_attention_time_;
-  bool is_shared_check_running_ = false;
+  // The start times of the running shared checks, by check number.
+  std::map<uint64_t, Instant> shared_checks_;
+  // Of the last shared check that has ended.
+  Duration shared_check_duration_{};
+  uint64_t failed_check_count_ = 0;
   WaitQueue shared_check_finished_{runtime_};
   // When a check last found another LUN.
   std::optional<Instant> remapping_time_;

@@ -24,6 +24,56 @@ TEST_F(ScsiIdentityCheckTest, ReadTakesOneRoundTripAndWriteTwo) {
   }
 }
 
+TEST_F(ScsiIdentityCheckTest, WriteDoesNotWaitForTheCheckOfAnEarlierOne) {
+  Initiator& node = Open(1, 1);
+  ASSERT_EQ(node.Write(SectorNumber(1), 7), IoStatus::kOk);
+  node.StartWrite(SectorNumber(2), 7);
+  world.RunFor(300us);
+  const Instant start = world.Now();
+  EXPECT_EQ(node.Write(SectorNumber(3), 7), IoStatus::kOk);
+  EXPECT_EQ(world.Now() - start, 2ms);
+}
+
+TEST_F(ScsiIdentityCheckTest, LaterCheckDoesNotOverruleOneThatFindsAnotherLun) {
+  Initiator& node = Open(1, 1);
+  MockPath& path = node.host.paths[0];
+  path.lun_identifier = 2;
+  path.should_hold = IsInquiry;
+  node.StartWrite(SectorNumber(1), 7);
+  world.RunFor(500us);
+  const auto status = node.StartWrite(SectorNumber(2), 7);
+  world.RunFor(700us);
+  const auto checks = std::exchange(path.held_commands, {});
+  ASSERT_EQ(checks.size(), 1);
+  const Response late_response = target.Execute(path, checks.front().request);
+  path.should_hold = nullptr;
+  world.RunFor(400us);
+  path.lun_identifier = 1;
+  world.RunFor(10ms);
+  checks.front().callback(late_response);
+  world.RunFor(2 * kCommandTimeout);
+  EXPECT_EQ(*status, IoStatus::kUnknown);
+}
+
+TEST_F(ScsiIdentityCheckTest, UnansweredChecksLeaveASlotForAHeartbeat) {
+  MockHost& host = target.AddHost(1);
+  MockPath& path = host.paths[0];
+  path.info.queue_depth = 8;
+  Initiator& node = Open(host, 1);
+  path.should_hold = IsInquiry;
+  for (int index = 0; index < 8; ++index) {
+    node.StartWrite(SectorNumber(1), 7, Priority::kData);
+    world.RunFor(2ms);
+  }
+  path.should_hold = IsAnyCommand;
+  for (int index = 0; index < 8; ++index) {
+    node.StartWrite(SectorNumber(1), 7, Priority::kData);
+    node.StartWrite(SectorNumber(2), 7, Priority::kMetadata);
+  }
+  world.RunFor(2ms);
+  EXPECT_LT(path.held_commands.size(), path.info.queue_depth);
+}
+
 TEST_F(ScsiIdentityCheckTest, RemappingBetweenTheCheckAndItsReadIsFound) {
   for (const bool has_counter : {true, false}) {
     MockHost& host = target.AddHost(1);

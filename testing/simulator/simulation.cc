@@ -98,6 +98,7 @@ class Simulation {
           options_.format.lease_period / 1ms, options_.lun.command_timeout / 1ms,
           options_.lun.has_reservations, options_.lun.supports_drain, *options_.io_timeout / 1ms);
     });
+    const uint64_t starved_count = GetBranchCount("transaction.starved");
     RETURN_IF_ERROR(StartNodes());
     RETURN_IF_ERROR(RunWorkload());
     if (random_.GenerateBool(0.2)) {
@@ -105,6 +106,10 @@ class Simulation {
       CrashAllNodes();
     }
     RETURN_IF_ERROR(RunFinalCheck(cluster_));
+    if (GetBranchCount("transaction.starved") != starved_count) {
+      cluster_.ReportViolation("a transaction lost too many attempts to cuts or to its own node");
+      RETURN_IF_ERROR(cluster_.GetStatus());
+    }
     CountResults(cluster_.GetHistory());
     return cluster_.GetDigest();
   }

@@ -1,5 +1,7 @@
 #include "node/catalog/catalog_store.h"
 
+#include <set>
+
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/space/bitmap.h"
@@ -95,42 +97,64 @@ Task<Status> CatalogEditor::ReplaceEntry(std::vector<Entry> CatalogPage::* list,
       } else {
         entries.erase(found);
       }
-      co_return co_await WritePage(index, std::move(pages[index]), ReserveAccess::kVolumeReserve,
-                                   /*may_omit_copy=*/true);
+      std::map<size_t, CatalogPage> changed_pages;
+      changed_pages.emplace(index, std::move(pages[index]));
+      co_return co_await WritePages(std::move(changed_pages), ReserveAccess::kVolumeReserve,
+                                    /*may_omit_copy=*/true);
     }
   }
   CHECK(entry);
-  pages.resize(std::min(pages.size() + 1, CatalogRoot::kMaxPageCount));
-  for (size_t index = 0; index < pages.size(); ++index) {
-    (pages[index].*list).push_back(*entry);
-    if ((pages[index].*list).size() <= UINT8_MAX && EncodeBlock(pages[index])) {
-      co_return co_await WritePage(index, std::move(pages[index]),
-                                   std::same_as<Entry, UsageBlockEntry>
-                                       ? ReserveAccess::kVolumeReserve
-                                       : ReserveAccess::kNone,
-                                   /*may_omit_copy=*/false);
-    }
-  }
-  co_return MakeError(ENOSPC, "the catalog is full, with {} projects and {} snapshots",
-                      catalog_->GetProjects().size(), catalog_->GetSnapshots().size());
+  co_return co_await AddEntries(list, std::span<const Entry>(&*entry, 1));
 }
 
-Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
-                                      ReserveAccess reserve_access, bool may_omit_copy) {
+template <typename Entry>
+Task<Status> CatalogEditor::AddEntries(std::vector<Entry> CatalogPage::* list,
+                                       std::span<const Entry> entries) {
+  std::vector<CatalogPage> pages = catalog_->GetPages();
+  pages.resize(CatalogRoot::kMaxPageCount);
+  std::set<size_t> changed_indexes;
+  size_t index = 0;
+  for (const Entry& entry : entries) {
+    for (;; ++index) {
+      if (index == pages.size()) {
+        co_return MakeError(ENOSPC, "the catalog is full, with {} projects and {} snapshots",
+                            catalog_->GetProjects().size(), catalog_->GetSnapshots().size());
+      }
+      (pages[index].*list).push_back(entry);
+      if ((pages[index].*list).size() <= UINT8_MAX && EncodeBlock(pages[index])) {
+        break;
+      }
+      (pages[index].*list).pop_back();
+    }
+    changed_indexes.insert(index);
+  }
+  std::map<size_t, CatalogPage> changed_pages;
+  for (const size_t changed_index : changed_indexes) {
+    changed_pages.emplace(changed_index, std::move(pages[changed_index]));
+  }
+  co_return co_await WritePages(
+      std::move(changed_pages),
+      std::same_as<Entry, UsageBlockEntry> ? ReserveAccess::kVolumeReserve : ReserveAccess::kNone,
+      /*may_omit_copy=*/false);
+}
+
+Task<Status> CatalogEditor::WritePages(std::map<size_t, CatalogPage> pages,
+                                       ReserveAccess reserve_access, bool may_omit_copy) {
   CatalogRoot root = catalog_->GetRoot();
-  if (page_index < root.pages.size()) {
-    for (const BlockNumber block : root.pages[page_index].blocks | std::views::filter(IsPageCopy)) {
+  for (const auto& [page_index, page] : pages) {
+    if (page_index == root.pages.size()) {
+      root.pages.emplace_back();
+    }
+    CatalogPagePointer& pointer = root.pages.at(page_index);
+    for (const BlockNumber block : pointer.blocks | std::views::filter(IsPageCopy)) {
       CO_RETURN_IF_ERROR(AddBlocks(superblock_, block, 1, freed_blocks_));
     }
-    Allocator::FreeOrReuseBlocks(transaction_, std::move(freed_blocks_));
-  } else {
-    root.pages.emplace_back();
-  }
-  if (page == CatalogPage()) {
-    root.pages.erase(root.pages.begin() + static_cast<ptrdiff_t>(page_index));
-  } else {
+    if (page == CatalogPage()) {
+      CHECK(pages.size() == 1);
+      root.pages.erase(root.pages.begin() + static_cast<ptrdiff_t>(page_index));
+      break;
+    }
     const Bytes contents = EncodeBlock(page).value();
-    CatalogPagePointer& pointer = root.pages[page_index];
     pointer.checksum = ComputeChecksum(contents, superblock_.volume_key);
     pointer.blocks = {kNoBlock, kNoBlock};
     for (BlockNumber& block : pointer.blocks) {
@@ -147,6 +171,7 @@ Task<Status> CatalogEditor::WritePage(size_t page_index, CatalogPage page,
       transaction_.WriteBlock(block, contents);
     }
   }
+  Allocator::FreeOrReuseBlocks(transaction_, std::move(freed_blocks_));
   transaction_.Write(GetCatalogAddress(superblock_), root);
   co_return Status();
 }
@@ -179,6 +204,10 @@ Task<Status> CatalogEditor::PutSnapshot(SnapshotEntry entry) {
   const SnapshotIndex index = entry.index;
   return ReplaceEntry<SnapshotEntry>(&CatalogPage::snapshots, &SnapshotEntry::index, index,
                                      std::move(entry));
+}
+
+Task<Status> CatalogEditor::AddSnapshots(std::span<const SnapshotEntry> entries) {
+  return AddEntries(&CatalogPage::snapshots, entries);
 }
 
 Task<Status> CatalogEditor::PutUsageBlock(UsageBlockEntry entry) {

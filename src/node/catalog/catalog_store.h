@@ -44,6 +44,8 @@ class CatalogEditor {
   // Each adds `entry`, or replaces the entry that has its id or index and the same size.
   Task<Status> PutProject(ProjectEntry entry);
   Task<Status> PutSnapshot(SnapshotEntry entry);
+  // Adds all of `entries`, which are new. That counts as one change.
+  Task<Status> AddSnapshots(std::span<const SnapshotEntry> entries);
   // This one may take the reserves.
   Task<Status> PutUsageBlock(UsageBlockEntry entry);
   // The entry must exist. Each also frees the entry's block.
@@ -61,9 +63,12 @@ class CatalogEditor {
   template <typename Entry>
   Task<Status> ReplaceEntry(std::vector<Entry> CatalogPage::* list, uint16_t Entry::* key,
                             uint16_t value, std::optional<Entry> entry);
-  // `page_index` may be that of a new page. With `may_omit_copy`, one free block is enough.
-  Task<Status> WritePage(size_t page_index, CatalogPage page, ReserveAccess reserve_access,
-                         bool may_omit_copy);
+  // Adds each of `entries` to the `list` of the first page that has room for it.
+  template <typename Entry>
+  Task<Status> AddEntries(std::vector<Entry> CatalogPage::* list, std::span<const Entry> entries);
+  // `pages` are by index, and may be new. With `may_omit_copy`, one free block each is enough.
+  Task<Status> WritePages(std::map<size_t, CatalogPage> pages, ReserveAccess reserve_access,
+                          bool may_omit_copy);
 
   const Superblock& superblock_;
   Allocator& allocator_;

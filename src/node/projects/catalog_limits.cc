@@ -141,11 +141,19 @@ Status CheckCatalogLimits(const Superblock& superblock, const Catalog& catalog,
 
 Status CheckCatalogLimits(const Superblock& superblock, const Catalog& catalog,
                           const SnapshotEntry& entry) {
-  const auto snapshots = PutEntry(catalog.GetSnapshots(), &SnapshotEntry::index, entry);
+  return CheckCatalogLimits(superblock, catalog, std::span(&entry, 1));
+}
+
+Status CheckCatalogLimits(const Superblock& superblock, const Catalog& catalog,
+                          std::span<const SnapshotEntry> entries) {
+  std::vector<SnapshotEntry> snapshots = catalog.GetSnapshots();
+  for (const SnapshotEntry& entry : entries) {
+    snapshots = PutEntry(std::move(snapshots), &SnapshotEntry::index, entry);
+  }
   Status status =
       CheckDemand(superblock, catalog, ComputeDemand(superblock, catalog.GetProjects(), snapshots));
-  const size_t epoch_count = CountEpochs(snapshots, entry);
-  if (IsRecountSnapshot(entry)) {
+  const size_t epoch_count = CountEpochs(snapshots, entries.front());
+  if (IsRecountSnapshot(entries.front())) {
     return status && epoch_count <= kMaxRecountEpochCount
                ? Status()
                : MakeError(EAGAIN, "too many recounts are running");

@@ -18,5 +18,8 @@ Status CheckCatalogLimits(const Superblock& superblock, const Catalog& catalog,
                           const ProjectEntry& entry);
 Status CheckCatalogLimits(const Superblock& superblock, const Catalog& catalog,
                           const SnapshotEntry& entry);
+// Likewise for several `entries` of one epoch, of which none or all are for recounts.
+Status CheckCatalogLimits(const Superblock& superblock, const Catalog& catalog,
+                          std::span<const SnapshotEntry> entries);
 
 }  // namespace diskbound

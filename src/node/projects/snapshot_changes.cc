@@ -13,10 +13,12 @@ bool HasEntry(const Catalog& catalog, const SnapshotEntry& entry) {
 }
 
 // At random, so that the descriptor of a deleted snapshot rarely meets a new one.
-SnapshotIndex ChooseSnapshotIndex(Runtime& runtime, const Catalog& catalog) {
+SnapshotIndex ChooseSnapshotIndex(Runtime& runtime, const Catalog& catalog,
+                                  const std::vector<SnapshotEntry>& new_entries) {
   for (;;) {
     const auto index = static_cast<SnapshotIndex>(1 + runtime.GenerateRandom(kMaxSnapshotIndex));
-    if (catalog.FindSnapshot(index) == nullptr) {
+    if (catalog.FindSnapshot(index) == nullptr &&
+        std::ranges::count(new_entries, index, &SnapshotEntry::index) == 0) {
       return index;
     }
   }
@@ -55,39 +57,52 @@ Task<Status> ChangeCatalog(Session& session, CatalogReader& reader, CatalogChang
 
 Task<Result<SnapshotEntry>> BeginSnapshot(Session& session, CatalogReader& reader, InodeId root,
                                           SnapshotEntry request) {
+  const std::pair pair(root, std::move(request));
+  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotEntry> entries,
+                      co_await BeginSnapshots(session, reader, std::span(&pair, 1)));
+  co_return entries.front();
+}
+
+Task<Result<std::vector<SnapshotEntry>>> BeginSnapshots(Session& session, CatalogReader& reader,
+                                                        SnapshotRequests requests) {
+  CHECK(!requests.empty());
   Runtime& runtime = session.GetVolume().GetRuntime();
-  std::optional<SnapshotEntry> added;
+  std::vector<SnapshotEntry> entries;
   const auto add = [&](Transaction& transaction, const Catalog& catalog,
                        CatalogEditor& editor) -> Task<Status> {
-    added.reset();
-    const ProjectEntry* const project = catalog.FindProject(root);
-    if (project == nullptr) {
-      co_return MakeError(EINVAL, "the project has been deleted");
-    }
-    if (const SnapshotEntry* const existing = catalog.FindSnapshot(project->id, request.name)) {
-      if (existing->state == SnapshotState::kComplete) {
-        co_return MakeError(EEXIST, "the snapshot {:?} exists", request.name);
+    entries.clear();
+    for (const auto& [root, request] : requests) {
+      const ProjectEntry* const project = catalog.FindProject(root);
+      if (project == nullptr) {
+        co_return MakeError(EINVAL, "the project has been deleted");
       }
-      co_return co_await MarkSnapshotAsDeleting(transaction, editor, *existing);
+      if (const SnapshotEntry* const existing = catalog.FindSnapshot(project->id, request.name)) {
+        if (existing->state == SnapshotState::kComplete) {
+          co_return MakeError(EEXIST, "the snapshot {:?} exists", request.name);
+        }
+        entries.clear();
+        co_return co_await MarkSnapshotAsDeleting(transaction, editor, *existing);
+      }
+      entries.push_back({.index = ChooseSnapshotIndex(runtime, catalog, entries),
+                         .project = project->id,
+                         .epoch = transaction.GetEpoch(),
+                         .id = request.id != 0 ? request.id : runtime.GenerateRandom() | 1,
+                         .origin = request.origin,
+                         .creation_time = runtime.GetWallTime(),
+                         .name = request.name});
     }
-    SnapshotEntry entry = {.index = ChooseSnapshotIndex(runtime, catalog),
-                           .project = project->id,
-                           .epoch = transaction.GetEpoch(),
-                           .id = request.id != 0 ? request.id : runtime.GenerateRandom() | 1,
-                           .origin = request.origin,
-                           .creation_time = runtime.GetWallTime(),
-                           .name = request.name};
-    CO_RETURN_IF_ERROR(CheckCatalogLimits(session.GetVolume().GetSuperblock(), catalog, entry));
-    CO_ASSIGN_OR_RETURN(entry.retention, co_await session.GetAllocator().AllocateRecordBlock(
-                                             transaction, ReserveAccess::kNone));
-    InitializeRetention(transaction, entry.retention);
-    added = entry;
-    co_return co_await editor.PutSnapshot(std::move(entry));
+    CO_RETURN_IF_ERROR(CheckCatalogLimits(session.GetVolume().GetSuperblock(), catalog, entries));
+    for (SnapshotEntry& entry : entries) {
+      CO_ASSIGN_OR_RETURN(entry.retention, co_await session.GetAllocator().AllocateRecordBlock(
+                                               transaction, ReserveAccess::kNone));
+      InitializeRetention(transaction, entry.retention);
+    }
+    co_return co_await editor.AddSnapshots(entries);
   };
-  while (!added) {
+  while (entries.empty()) {
     CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, reader, add, Visibility::kInternal));
   }
-  co_return *added;
+  co_return entries;
 }
 
 Task<Status> CompleteSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry) {

@@ -19,6 +19,10 @@ Task<Status> ChangeCatalog(Session& session, CatalogReader& reader, CatalogChang
 // may be dead. Fails with EEXIST for a complete one.
 Task<Result<SnapshotEntry>> BeginSnapshot(Session& session, CatalogReader& reader, InodeId root,
                                           SnapshotEntry request);
+// Like BeginSnapshot for each pair of a root and a request, in one transaction and so in one epoch.
+using SnapshotRequests = std::span<const std::pair<InodeId, SnapshotEntry>>;
+Task<Result<std::vector<SnapshotEntry>>> BeginSnapshots(Session& session, CatalogReader& reader,
+                                                        SnapshotRequests requests);
 // Ends the epoch of `entry`, and marks it as complete. Fails with EAGAIN if the cut was cancelled
 // or the entry has been deleted.
 Task<Status> CompleteSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry);

@@ -148,37 +148,54 @@ class SnapshotMaintainer {
     return name;
   }
 
-  // All of them share one cut.
   Task<> CreateDueSnapshots(const Catalog& catalog) {
     if (runtime_.Now() < retry_time_) {
       co_return;
     }
     const int64_t now = runtime_.GetWallTime();
-    std::vector<std::pair<InodeId, SnapshotEntry>> begun;
+    std::vector<std::pair<InodeId, SnapshotEntry>> requests;
     for (const ProjectEntry& project : catalog.GetProjects()) {
       for (const SnapshotOrigin origin : kScheduledOrigins) {
-        const std::string period = GetScheduledName(origin, now);
-        const SnapshotEntry request = {.origin = origin,
-                                       .name = FindDueName(catalog, project, origin, period)};
-        if (request.name.empty()) {
-          continue;
-        }
-        Result<SnapshotEntry> entry =
-            co_await BeginSnapshot(session_, reader_, project.root, request);
-        if (entry) {
-          begun.emplace_back(project.root, std::move(*entry));
-        } else if (entry.error().code != EEXIST) {
-          ReportFailure(request, entry.error());
+        std::string name = FindDueName(catalog, project, origin, GetScheduledName(origin, now));
+        if (!name.empty()) {
+          requests.emplace_back(project.root,
+                                SnapshotEntry{.origin = origin, .name = std::move(name)});
         }
       }
     }
-    for (const auto& [root, entry] : begun) {
+    for (const auto& [root, entry] : co_await BeginScheduledSnapshots(requests)) {
       if (const Status status = co_await CompleteSnapshot(session_, reader_, entry); !status) {
         ReportFailure(entry, status.error());
       } else {
         schedules_[{root, entry.origin}].completed_period = GetScheduledName(entry.origin, now);
       }
     }
+  }
+
+  // Returns the root and the entry of each snapshot that it has begun. They have one epoch, unless
+  // an error, such as a lack of space, prevents beginning all of `requests` together.
+  Task<std::vector<std::pair<InodeId, SnapshotEntry>>> BeginScheduledSnapshots(
+      SnapshotRequests requests) {
+    std::vector<std::pair<InodeId, SnapshotEntry>> begun;
+    if (requests.empty()) {
+      co_return begun;
+    }
+    const auto entries = co_await BeginSnapshots(session_, reader_, requests);
+    if (entries) {
+      for (size_t index = 0; index < requests.size(); ++index) {
+        begun.emplace_back(requests[index].first, (*entries)[index]);
+      }
+    } else if (HasErrorCode(entries, EEXIST) || HasErrorCode(entries, EINVAL)) {
+      // The catalog has changed. The next heartbeat reads it again.
+    } else if (requests.size() == 1) {
+      ReportFailure(requests.front().second, entries.error());
+    } else {
+      for (size_t index = 0; index < requests.size(); ++index) {
+        std::ranges::move(co_await BeginScheduledSnapshots(requests.subspan(index, 1)),
+                          std::back_inserter(begun));
+      }
+    }
+    co_return begun;
   }
 
   void ReportFailure(const SnapshotEntry& entry, const Error& error) {

@@ -91,17 +91,8 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
     co_return requests_.RequireRequest(session_, transaction, project);
   }
   Account& account = GetAccount(project);
-  // The records that an attempt has read go stale in the mutex's queue. If one of its intents
-  // miscompares, the rollback of the others makes every queued attempt stale, and so on forever. So
-  // an attempt that has failed twice reads again after a wait, until one has committed the mark.
-  const bool needs_restart = !account.mutex.IsAvailable() && account.mark_epoch < mark_epoch &&
-                             transaction.GetAttempt() >= 2;
   // Otherwise two attempts could move the same delta.
   transaction.Hold(co_await account.mutex.Acquire());
-  if (needs_restart) {
-    CountBranch("quota.mark_restarted");
-    co_return MakeError(ErrorKind::kRestart);
-  }
   const auto block =
       blocks_.find(GetUsageBlockKey(session_.GetMembership().GetSlotIndex(), project));
   const RecordAddress address =

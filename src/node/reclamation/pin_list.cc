@@ -9,8 +9,8 @@ namespace {
 // Edits lists within one attempt of a transaction.
 class PinListEditor {
  public:
-  PinListEditor(TransactionRunner& runner, Transaction& transaction)
-      : runner_(runner), transaction_(transaction) {}
+  PinListEditor(TransactionRunner& runner, Transaction& transaction, bool allows_cached = false)
+      : runner_(runner), transaction_(transaction), allows_cached_(allows_cached) {}
 
   // Adds the records in `sectors` to the transaction, concurrently. Ignores sector 0. The other
   // methods require the records that they name, and the neighbors of those, to be loaded.
@@ -19,8 +19,14 @@ class PinListEditor {
       return sector == SectorNumber(0) || loaded_.contains(sector);
     });
     co_return co_await ForEachConcurrently(sectors, 64, [&](SectorNumber sector) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(RecordVersionPointer version,
-                          co_await runner_.GetReader().ReadAnyAllocation(sector));
+      RecordReader& reader = runner_.GetReader();
+      RecordVersionPointer version = allows_cached_ ? reader.FindCachedSector(sector) : nullptr;
+      version = version ? reader.FindCachedRecord(version->address) : nullptr;
+      if (version) {
+        loaded_[sector] = transaction_.Add(std::move(version), /*is_cached=*/true);
+        co_return Status();
+      }
+      CO_ASSIGN_OR_RETURN(version, co_await reader.ReadAnyAllocation(sector));
       CO_ASSIGN_OR_RETURN(version, co_await runner_.ResolvePendingIntent(std::move(version)));
       loaded_[sector] = transaction_.Add(std::move(version), /*is_cached=*/false);
       co_return Status();
@@ -139,6 +145,7 @@ class PinListEditor {
 
   TransactionRunner& runner_;
   Transaction& transaction_;
+  const bool allows_cached_;
   std::map<SectorNumber, RecordVersionPointer> loaded_;
 };
 
@@ -227,7 +234,7 @@ Task<Result<std::vector<PinOutcome>>> PinOrphans(TransactionRunner& runner, Reco
 Task<Status> AddNewInodeToPinList(TransactionRunner& runner, Transaction& transaction,
                                   RecordAddress address, BlockNumber block, Inode& inode) {
   CO_RETURN_IF_ERROR(co_await CreatePinList(runner, address));
-  PinListEditor editor(runner, transaction);
+  PinListEditor editor(runner, transaction, transaction.AllowsCachedRecords());
   CO_RETURN_IF_ERROR(co_await editor.LoadRecords({address.sector}));
   CO_ASSIGN_OR_RETURN(const BlockNumber first_block, editor.GetNextBlock(address.sector));
   CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(first_block)}));
@@ -238,7 +245,7 @@ Task<Status> AddNewInodeToPinList(TransactionRunner& runner, Transaction& transa
 
 Task<Status> RemoveFromPinList(TransactionRunner& runner, Transaction& transaction,
                                BlockNumber block) {
-  PinListEditor editor(runner, transaction);
+  PinListEditor editor(runner, transaction, transaction.AllowsCachedRecords());
   CO_RETURN_IF_ERROR(co_await editor.LoadRecords({GetFirstSector(block)}));
   const std::optional<PinLinks> links = editor.GetLinks(GetFirstSector(block));
   if (!links) {

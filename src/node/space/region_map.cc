@@ -16,19 +16,27 @@ Task<Result<Group>> LoadOrCreateGroup(TransactionRunner& runner, Transaction& tr
                                       uint64_t group) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   const RecordAddress address = superblock.GetGroupAddress(group);
+  // Peers change groups often, but the cache is current after a wait for this node's own change.
+  const bool allows_cached = transaction.GetAttempt() > 0 && transaction.AllowsCachedRecords();
   if (!IsMappedGroup(superblock, group)) {
     CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                        co_await transaction.Load(address, /*allows_cached=*/false));
+                        co_await transaction.Load(address, allows_cached));
     co_return version->Decode<Group>();
   }
-  CO_ASSIGN_OR_RETURN(RecordVersionPointer version, co_await runner.ReadResolvedRecord(address));
+  RecordVersionPointer version =
+      allows_cached ? runner.GetReader().FindCachedRecord(address) : nullptr;
+  const bool is_cached =
+      version && DecodeBody<Group>(version->body).value_or(Group()).allocated.any();
+  if (!is_cached) {
+    CO_ASSIGN_OR_RETURN(version, co_await runner.ReadResolvedRecord(address));
+  }
   if (version->body.empty()) {
     // An abort leaves this body, which must not pass for the group's record.
     auto unwritten = std::make_shared<RecordVersion>(*version);
     unwritten->body = EncodeBody(Tombstone());
     version = std::move(unwritten);
   }
-  version = transaction.Add(std::move(version), /*is_cached=*/false);
+  version = transaction.Add(std::move(version), is_cached);
   if (const auto record = DecodeBody<Group>(version->body); record && record->allocated.any()) {
     co_return *record;
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/coverage.h"
+#include "format/reserved_records.h"
 
 namespace diskbound {
 namespace {
@@ -50,6 +51,10 @@ uint32_t ClaimTable::GetRecordIndex() const {
   return own_index % kClaimRecordCount;
 }
 
+ClaimKey ClaimTable::GetCutKey() const {
+  return {ClaimType::kRecord, GetEpochAddresses(volume_.GetSuperblock()).front().sector};
+}
+
 ClaimTable::OwnClaim& ClaimTable::EditClaim(ClaimKey key) {
   const auto [claim, is_new] = claims_.try_emplace(key);
   if (is_new) {
@@ -92,6 +97,21 @@ void ClaimTable::SetClaimDuration(ClaimKey key, Duration duration) {
   }
 }
 
+void ClaimTable::RecordCommit(ClaimKey key, bool has_successor) {
+  constexpr int kMaxSeriesRoundTrips = 24;
+  constexpr int kSuccessorRoundTrips = 8;
+  const auto claim = claims_.find(key);
+  if (claim == claims_.end()) {
+    return;
+  }
+  const Instant now = volume_.GetRuntime().Now();
+  std::optional<Instant>& first_time = claim->second.first_commit_time;
+  first_time = first_time.value_or(now);
+  const bool continues =
+      has_successor && now - *first_time < volume_.GetLatency() * kMaxSeriesRoundTrips;
+  SetClaimDuration(key, continues ? volume_.GetLatency() * kSuccessorRoundTrips : Duration::zero());
+}
+
 std::vector<Claim> ClaimTable::CollectClaims() {
   const Instant now = volume_.GetRuntime().Now();
   std::erase_if(claims_, [now](const auto& claim) {
@@ -101,7 +121,8 @@ std::vector<Claim> ClaimTable::CollectClaims() {
   claims.reserve(claims_.size());
   const Duration max_attempt_time = GetMaxAttemptTime(volume_.GetLatency());
   for (const auto& [key, claim] : claims_) {
-    if (key.type != ClaimType::kRecord || now - claim.request_time < max_attempt_time) {
+    if (key.type != ClaimType::kRecord || key == GetCutKey() ||
+        now - claim.request_time < max_attempt_time) {
       claims.push_back({key, claim.ticket});
     }
   }

@@ -38,11 +38,17 @@ class ClaimTable {
   // Writes claims through `channel` until it is closed. At other times they have no effect.
   Task<> Run(WriteChannel& channel, SlotView slots);
 
+  // The epoch record. No node begins a cut while it is claimed, up to a timeout.
+  [[nodiscard]] ClaimKey GetCutKey() const;
+
   [[nodiscard]] Handle AddClaim(ClaimKey key);
   // First reads the table, so that the claim follows those that peers have made by now.
   Task<Handle> AddLastClaim(ClaimKey key);
   // Keeps a claim on `key` for `duration` from now, which replaces any earlier duration.
   void SetClaimDuration(ClaimKey key, Duration duration);
+  // Follows a commit that has changed `key`, and ends that duration. With `has_successor`, the
+  // claim stays for a few more of this node's transactions, since a handover takes longer than one.
+  void RecordCommit(ClaimKey key, bool has_successor);
   [[nodiscard]] bool HasOwnClaim(ClaimKey key) const { return claims_.contains(key); }
   [[nodiscard]] bool HasPeerClaim(ClaimKey key) const;
   // Returns when a command that is sent next is likely to execute after peers have seen the claims.
@@ -55,7 +61,7 @@ class ClaimTable {
   // The number of peers' claims on `key` that precede every claim of this node on `related_keys`.
   [[nodiscard]] size_t CountPredecessors(ClaimKey key,
                                          std::span<const ClaimKey> related_keys) const;
-  // A transaction of this age ignores the claims on `key`, because calls may be queued behind it.
+  // A transaction ignores the claims on `key` once none of them has ended for this long.
   [[nodiscard]] Duration GetMaxYieldTime(ClaimKey key) const;
   // Waits until CountPredecessors is 0, for at most kStarvationTime plus a poll of the table.
   Task<> WaitForPredecessors(ClaimKey key, std::span<const ClaimKey> related_keys);
@@ -75,6 +81,7 @@ class ClaimTable {
     Instant expiry_time{};
     // When an operation last asked for the claim.
     Instant request_time{};
+    std::optional<Instant> first_commit_time;
   };
 
   [[nodiscard]] uint32_t GetRecordIndex() const;

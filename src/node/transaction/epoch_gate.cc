@@ -204,7 +204,24 @@ Task<Status> EpochGate::FinishCut(EpochRecord record, Status seal_status) {
   co_return finished || seal_status ? Status() : tl::unexpected(finished.error());
 }
 
+Task<> EpochGate::YieldToCutClaims(uint32_t epoch) {
+  constexpr int kPollRoundTrips = 4;
+  const Volume& volume = channel_.GetVolume();
+  const ClaimKey key = claims_.GetCutKey();
+  const WaitTimer timer(volume);
+  co_await claims_.Refresh(volume.GetLatency() * kPollRoundTrips);
+  while (GetEpoch() == epoch && (claims_.HasOwnClaim(key) || claims_.HasPeerClaim(key)) &&
+         timer.GetElapsedTime() < volume.GetTiming().max_peer_priority_time &&
+         co_await channel_.Sleep(volume.GetLatency() * kPollRoundTrips) && co_await ReadRecord()) {
+    CountBranch("snapshot.cut_delayed");
+    co_await claims_.Refresh(volume.GetLatency());
+  }
+}
+
 Task<Status> EpochGate::EndEpoch(uint32_t epoch) {
+  if (GetEpoch() == epoch) {
+    co_await YieldToCutClaims(epoch);
+  }
   CO_ASSIGN_OR_RETURN(EpochRecord record, co_await EditRecord([&](EpochRecord& current) {
                         if (current.epoch != epoch) {
                           return false;

@@ -16,10 +16,11 @@ class EpochGate {
     std::function<Task<Status>(uint32_t epoch)> enter_epoch;
   };
 
-  EpochGate(WriteChannel& channel, JournalWriter& journal, OwnIntents& intents)
+  EpochGate(WriteChannel& channel, JournalWriter& journal, OwnIntents& intents, ClaimTable& claims)
       : channel_(channel),
         journal_(journal),
         intents_(intents),
+        claims_(claims),
         entry_ended_(channel.GetVolume().GetRuntime()) {}
 
   // Call after acquiring a slot. Without callbacks the gate is open, and no transaction may change
@@ -36,6 +37,7 @@ class EpochGate {
   void PollIfDue();
 
   // Ends `epoch`, in which a transaction has committed, or waits for the peer that is ending it.
+  // First lets the transactions commit that earlier cuts have starved, so they share this one.
   // After a success, every commit of `epoch` has preceded every commit of a later one. Fails with
   // EAGAIN if that is unknown because a cut was cancelled; a snapshot of `epoch` is then invalid.
   // If damage has cancelled the cut, that is the error instead.
@@ -67,6 +69,9 @@ class EpochGate {
   Task<Status> AdvanceBackup(EpochRecord record);
   void ApplyRecord(const EpochRecord& record);
   Task<> Poll();
+  // Returns once no transaction has claimed the cut after `epoch`, that cut has begun, or
+  // Timing::max_peer_priority_time has passed.
+  Task<> YieldToCutClaims(uint32_t epoch);
   Task<Status> EnterEpoch();
   Task<> EnterEpochInBackground();
   // Ends the cut that `record` has begun, or cancels it if `seal_status`, the result of
@@ -78,6 +83,7 @@ class EpochGate {
   WriteChannel& channel_;
   JournalWriter& journal_;
   OwnIntents& intents_;
+  ClaimTable& claims_;
   std::optional<Callbacks> callbacks_;
   std::optional<uint32_t> entered_epoch_;
   WaitQueue entry_ended_;

@@ -13,17 +13,20 @@ void Transaction::WriteCommutative(RecordAddress address, Bytes body, RebaseFunc
   }
 }
 
-Task<Status> Transaction::PlaceCommutativeIntent(Entry& entry, uint64_t sequence) {
+bool Transaction::MayRebase(const Entry& entry) const {
   // The rollback of a smaller transaction costs less than the delay.
   constexpr size_t kMinRebasedEntryCount = 8;
+  return entry.rebase && entries_.size() >= kMinRebasedEntryCount;
+}
+
+Task<Status> Transaction::PlaceCommutativeIntent(Entry& entry, uint64_t sequence) {
   // The other intents are on the device meanwhile, so this limit also ends a cycle of waits.
   constexpr int kMaxRereadCount = 10;
   const RecordAddress address = entry.original->address;
   // An intent that miscompared may have been on the device, and its image must not repeat.
   std::vector<Bytes> previous_bodies = {entry.original->body};
   Status status = co_await PlaceIntent(entry, sequence);
-  for (int count = 0; HasErrorKind(status, ErrorKind::kConflict) && count < kMaxRereadCount &&
-                      entries_.size() >= kMinRebasedEntryCount;
+  for (int count = 0; HasErrorKind(status, ErrorKind::kConflict) && count < kMaxRereadCount;
        ++count) {
     const Result<RecordVersionPointer> current = co_await runner_.GetReader().Read(address);
     if (current && (*current)->is_pending) {

@@ -99,7 +99,7 @@ TEST_F(CutStarvationTest, NodesMoveDirectoriesBetweenProjectsInTurn) {
   RecordProperty("result", fmt::format("{} moves, {} errors, at most {} ms", total.success_count,
                                        total.error_count, total.max_step_time / 1ms));
   EXPECT_EQ(total.error_count, 0);
-  EXPECT_LT(total.max_step_time / kSlowRoundTripTime, node_count * 60);
+  EXPECT_LT(total.max_step_time / 1ms, cluster->GetLeasePeriod() / 1ms);
 }
 
 // Bug 2710.

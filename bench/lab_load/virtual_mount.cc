@@ -61,13 +61,18 @@ VirtualMount::VirtualMount(Runtime& runtime, BlockDevice& device, const Options&
 
 Task<> VirtualMount::Mount() { RequireSuccess(co_await filesystem_.Mount()); }
 
+PathHint VirtualMount::MakeHint(const WalkedPath& path) const {
+  PathHint hint = {.directory = filesystem_.GetSuperblock().GetRootInode(),
+                   .changes_entry = path.changes_entry};
+  std::ranges::transform(path.directory.path, std::back_inserter(hint.names), &EntryName::name);
+  hint.names.push_back(path.name);
+  return hint;
+}
+
 PathWalkPointer VirtualMount::BeginWalk(std::initializer_list<WalkedPath> paths) {
   std::vector<PathHint> hints;
   for (const WalkedPath& path : paths) {
-    PathHint& hint = hints.emplace_back(filesystem_.GetSuperblock().GetRootInode());
-    std::ranges::transform(path.directory.path, std::back_inserter(hint.names), &EntryName::name);
-    hint.names.push_back(path.name);
-    hint.changes_entry = path.changes_entry;
+    hints.push_back(MakeHint(path));
   }
   return options_.has_cached_paths ? nullptr : filesystem_.BeginWalk(caller_, hints);
 }
@@ -136,7 +141,11 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   };
   CallContext& context = co_await GetCallContext();
   context.label = "create";
-  PathWalkPointer walk = BeginWalk({{temporary_directory, source.name, /*changes_entry=*/true}});
+  const WalkedPath created_path = {temporary_directory, source.name, /*changes_entry=*/true};
+  CreatePermit permit =
+      co_await filesystem_.AdmitCreate(MakeHint(created_path), /*has_call_ended=*/nullptr);
+  end_step();
+  PathWalkPointer walk = BeginWalk({created_path});
   co_await WalkPath(temporary_directory, walk);
   end_step();
   Semaphore::Permit source_lock = co_await LockDirectory(source.directory);
@@ -147,6 +156,7 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   const FileHandle handle =
       RequireSuccess(co_await filesystem_.Create(caller_, source, 0644, O_WRONLY | O_EXCL)).handle;
   source_lock.reset();
+  permit.reset();
   end_step();
 
   context.label = "fsync";

@@ -43,8 +43,8 @@ struct FileRecord {
 };
 
 // The steps of a publish. "lock" is the wait for the kernel's directory locks.
-inline constexpr std::array kStepNames = {"walk",  "lock", "lookup", "create",  "write",
-                                          "fsync", "walk", "lock",   "lookups", "rename"};
+inline constexpr std::array kStepNames = {"admission", "walk", "lock", "lookup",  "create", "write",
+                                          "fsync",     "walk", "lock", "lookups", "rename"};
 using StepDurations = std::array<Duration, kStepNames.size()>;
 
 // Any failed call or wrong byte ends the process.
@@ -82,6 +82,7 @@ class VirtualMount final : private Host {
   }
   [[nodiscard]] bool IsRunning(const ProcessIdentity& /*process*/) const override { return false; }
 
+  [[nodiscard]] PathHint MakeHint(const WalkedPath& path) const;
   // Starts a system call with the path arguments `paths`. The result may be null.
   PathWalkPointer BeginWalk(std::initializer_list<WalkedPath> paths);
   Task<Result<Attributes>> LookUpEntry(EntryName entry, PathWalkPointer walk = nullptr);

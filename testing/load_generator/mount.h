@@ -88,13 +88,15 @@ class Mount {
   // lags behind the other nodes' writes and deletions.
   Result<SpaceUsage> WaitForStableSpaceUsage(Duration settle_time);
 
+  // Returns page-aligned memory that is valid until the thread's next call.
+  static std::span<uint8_t> GetThreadBuffer(size_t size);
+
  private:
   using Publisher = std::unique_ptr<diskbound_publisher, void (*)(diskbound_publisher*)>;
 
   Mount(std::filesystem::path mount_point, std::string prefix, int root)
       : mount_point_(std::move(mount_point)), prefix_(std::move(prefix)), root_(root) {}
 
-  static std::span<uint8_t> GetThreadBuffer(size_t size);
   Result<Publisher> TakePublisher();
   [[nodiscard]] std::string AddPrefix(std::string_view path) const;
   template <typename Function>

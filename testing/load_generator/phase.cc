@@ -110,6 +110,10 @@ void Phase::Run(Json& report) {
 void Phase::RunThreads() {
   const auto foreground_count = std::ranges::count(threads_, false, &Thread::is_background);
   std::latch foreground_done(foreground_count);
+  // A thread's first allocation maps memory. All nodes' threads share one address space, whose lock
+  // would then delay each node's reads of its callers' paths.
+  constexpr size_t kInitialBufferSize = 64 << 10;
+  std::latch prepared(std::ssize(threads_));
   std::promise<void> start_signal;
   const std::shared_future<void> started = start_signal.get_future().share();
   std::vector<std::jthread> running;
@@ -117,6 +121,8 @@ void Phase::RunThreads() {
   for (Thread& thread : threads_) {
     running.emplace_back([&, started] {
       benchmark_.SetThreadCredentials();
+      Mount::GetThreadBuffer(kInitialBufferSize);
+      prepared.count_down();
       started.wait();
       thread.function(thread.worker);
       if (!thread.is_background) {
@@ -130,6 +136,7 @@ void Phase::RunThreads() {
     is_ending_ = true;
   });
 
+  prepared.wait();
   start_ = GetTime();
   start_signal.set_value();
   running.emplace_back([this] { InjectFaults(); });

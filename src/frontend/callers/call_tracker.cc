@@ -70,8 +70,8 @@ std::vector<CallerPath> CallTracker::ParsePaths(const SystemCall& call,
   return paths;
 }
 
-PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCall& call,
-                                       const std::vector<CallerPath>& paths) {
+std::vector<PathHint> CallTracker::MakeHints(const SystemCall& call,
+                                             const std::vector<CallerPath>& paths) const {
   std::vector<PathHint> hints;
   for (const CallerPath& path : paths) {
     if (path.has_known_start) {
@@ -84,7 +84,20 @@ PathWalkPointer CallTracker::BeginWalk(const Credentials& caller, const SystemCa
            .may_have_prefix = path.may_have_prefix});
     }
   }
-  return filesystem_.BeginWalk(caller, hints);
+  return hints;
+}
+
+bool CallTracker::HasTrackedRequest(pid_t thread_id, const CallCounter& counter,
+                                    CallCounter::Reading reading) const {
+  const auto found = threads_.find(thread_id);
+  return found != threads_.end() && found->second.counter.get() == &counter &&
+         found->second.reading.event_count == reading.event_count;
+}
+
+void CallTracker::ReleaseCreatePermit(pid_t thread_id) {
+  if (const auto found = threads_.find(thread_id); found != threads_.end()) {
+    found->second.create_permit.reset();
+  }
 }
 
 Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t thread_id,
@@ -92,6 +105,7 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   if (thread_id == 0 || max_thread_count_ == 0) {
     co_return std::make_shared<TrackedCall>(co_await ReadSystemCall(workers_, thread_id));
   }
+  ReleaseCreatePermit(thread_id);
   const auto found = threads_.find(thread_id);
   const auto inspect = std::bind_front(InspectPathCall, counters_, thread_id,
                                        found != threads_.end() ? found->second.counter : nullptr);
@@ -100,10 +114,19 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   const auto tracked = std::make_shared<TrackedCall>(inspection.call);
   if (const auto reading = inspection.counter ? inspection.counter->ReadCount() : std::nullopt) {
     std::vector<CallerPath> paths = ParsePaths(tracked->call, inspection.paths, directory);
+    const std::vector<PathHint> hints = MakeHints(tracked->call, paths);
+    CreatePermit permit;
+    if (hints.size() == 1 && hints[0].open_flags && hints[0].changes_entry &&
+        !HasTrackedRequest(thread_id, *inspection.counter, *reading)) {
+      const auto has_call_ended = [counter = inspection.counter, count = reading->event_count] {
+        return counter->ReadCount().value_or(CallCounter::Reading()).event_count != count;
+      };
+      permit = co_await filesystem_.AdmitCreate(hints[0], has_call_ended);
+    }
     tracked->counter = inspection.counter;
-    tracked->walk = BeginWalk(caller, tracked->call, paths);
+    tracked->walk = filesystem_.BeginWalk(caller, hints);
     tracked->prediction.emplace(node_ids_, tracked->call, std::move(paths));
-    AddThread(thread_id, {inspection.counter, tracked, *reading});
+    AddThread(thread_id, {inspection.counter, tracked, *reading, std::move(permit)});
   }
   co_return tracked;
 }
@@ -171,7 +194,16 @@ PathWalkPointer CallTracker::FinishCall(pid_t thread_id) {
   return tracked ? tracked->walk : nullptr;
 }
 
+void CallTracker::RecordLookup(pid_t thread_id, TrackedCall& call, uint64_t node_id,
+                               uint32_t mode) {
+  call.prediction->RecordLookupReply(node_id, mode);
+  if (call.prediction->IsCreationExcluded()) {
+    ReleaseCreatePermit(thread_id);
+  }
+}
+
 void CallTracker::RecordCreation(pid_t thread_id, KernelInode inode) {
+  ReleaseCreatePermit(thread_id);
   const TrackedCallPointer tracked = ContinueCall(thread_id, [&](RequestPrediction& prediction) {
     prediction.RecordCreation(inode.node_id);
     return true;
@@ -194,13 +226,14 @@ void CallTracker::RecordLink(const Credentials& caller, pid_t thread_id, uint64_
     return paths.has_value();
   });
   if (tracked) {
-    tracked->walk = BeginWalk(caller, tracked->call, paths.value());
+    tracked->walk = filesystem_.BeginWalk(caller, MakeHints(tracked->call, paths.value()));
   }
 }
 
 void CallTracker::EndCall(pid_t thread_id) {
   if (const auto found = threads_.find(thread_id); found != threads_.end()) {
     found->second.call = nullptr;
+    found->second.create_permit.reset();
   }
 }
 

@@ -34,7 +34,7 @@ class CallTracker {
   void Attach(const CallCounterSource& counters, std::string mount_point);
 
   // Inspects the thread, whose GETATTR of `directory` is the first known request of its call.
-  // Never returns null.
+  // Waits for Filesystem::AdmitCreate if the call may create a file. Never returns null.
   Task<TrackedCallPointer> BeginCall(const Credentials& caller, pid_t thread_id,
                                      uint64_t directory);
   // These two return the call that the request continues, or end the thread's call and return null.
@@ -45,7 +45,8 @@ class CallTracker {
   // For the request that performs the call's operation. Ends the call, and returns its walk or
   // null.
   PathWalkPointer FinishCall(pid_t thread_id);
-  // These two precede the replies to CREATE and READLINK.
+  // These three record the replies to LOOKUP, CREATE and READLINK. `node_id` is 0 for ENOENT.
+  void RecordLookup(pid_t thread_id, TrackedCall& call, uint64_t node_id, uint32_t mode);
   void RecordCreation(pid_t thread_id, KernelInode inode);
   void RecordLink(const Credentials& caller, pid_t thread_id, uint64_t node_id,
                   std::string_view target);
@@ -61,6 +62,7 @@ class CallTracker {
     TrackedCallPointer call;
     // Taken during the last request of `call`.
     CallCounter::Reading reading;
+    CreatePermit create_permit;
     bool is_recently_used = true;
   };
 
@@ -72,8 +74,13 @@ class CallTracker {
   [[nodiscard]] std::vector<CallerPath> ParsePaths(const SystemCall& call,
                                                    const std::vector<std::string>& texts,
                                                    uint64_t directory) const;
-  PathWalkPointer BeginWalk(const Credentials& caller, const SystemCall& call,
-                            const std::vector<CallerPath>& paths);
+  [[nodiscard]] std::vector<PathHint> MakeHints(const SystemCall& call,
+                                                const std::vector<CallerPath>& paths) const;
+  // Whether an earlier request of the thread's current system call has been tracked. The kernel may
+  // then hold a directory's lock.
+  [[nodiscard]] bool HasTrackedRequest(pid_t thread_id, const CallCounter& counter,
+                                       CallCounter::Reading reading) const;
+  void ReleaseCreatePermit(pid_t thread_id);
   void AddThread(pid_t thread_id, Thread thread);
   Task<> CloseIdleCounters();
 

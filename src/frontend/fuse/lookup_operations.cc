@@ -80,7 +80,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   mount.directory_paths.RecordLookupResult(thread_id, parent, entry.name,
                                            found ? std::optional(found->id) : std::nullopt);
   if (tracked && HasErrorCode(found, ENOENT)) {
-    tracked->prediction->RecordLookupReply(0, 0);
+    mount.calls.RecordLookup(thread_id, *tracked, 0, 0);
   } else if (HasErrorCode(found, ESTALE)) {
     mount.repeated_calls.RecordRepetition(thread_id);
   } else if (IsDamage(found)) {
@@ -112,7 +112,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
     mount.lookups.FinishLookup(thread_id, node_id);
     mount.directory_paths.RecordMountLookup(thread_id, node_id, mount_key);
     if (tracked) {
-      tracked->prediction->RecordLookupReply(node_id, attributes.mode);
+      mount.calls.RecordLookup(thread_id, *tracked, node_id, attributes.mode);
     }
   }
   co_return Status();

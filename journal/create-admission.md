@@ -1,0 +1,56 @@
+# More threads lowered the rate of publishes
+
+**Problem.** With 64 threads per node instead of 16, 64 nodes published 60% of the tiles, at twice the CAWs each (bug 3340).
+
+Unless stated, figures are single runs of `lab_load --tile-rate 0 --ingest-mb 0 --warmup 2 --duration 2`, in virtual time, with verified data.
+The **small rig** is `--nodes 16 --caw-rate 5000 --initial-tiles 3200`. Cells are tiles/s (CAWs per tile).
+
+## Cause
+
+Samples of `/proc/TID/stack` on 64 mounts found 14% of the publishers at a directory's lock with 16 threads, and 39% with 64, while the backlog still grew.
+In virtual time the median tile spends 5% there with 64 threads, and the p99 tile 91%. The busiest of 1,023 directories gets 13% of the tiles, and at the peak
+its lock is held about 95% of the time: 29 tiles/s per node, at 33 ms each.
+
+**The guess that deferred intents expire during that wait was wrong**: 0.5 a second did. The journal lists only 56, a file needs two or three, and 5,373 a second
+were refused. That added 0.73 CAWs on inodes and 0.38 on leaves to each tile. The lock is first in, first out, so a rename, which frees two numbers, waited behind
+creates that took more.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A longer list in the journal | Not built. It changes the format, and moves the limit only to the next thread count. |
+| One number for the entry and the second body | Not built, for the same reason. |
+| CREATE waits for room | Not built. It holds the lock that the renames need to make room. |
+| CREATE answers `ESTALE`, and the repetition waits | Not built. The kernel repeats a call once, which waits for peers need, and each path would be walked twice. |
+| **The call's first request waits** | Built. The node already reads the call and its path there. |
+
+## The limit per node
+
+Each row has two permits per directory. Small rig; before, 16 threads gave 3,222 (1.55).
+
+| admit while | 64 threads | 256 threads |
+| --- | --- | --- |
+| permits and transactions are fewer than 24, or the journal has two numbers per permit | 2,410 (2.08) | 1,514 (3.30) |
+| they are fewer than 16; than 12 | 2,676 (1.87); 3,011 (1.66) | |
+| the journal has two numbers per permit | 3,048 (1.64) | 2,960 (1.69) |
+| **three** | 3,348 (1.49) | 3,354 (1.49) |
+| four | 3,352 (1.49) | 3,340 (1.50) |
+
+Counting transactions failed because a group commit ends them all at once, and the node then looks idle. Two numbers are too few, because an `fsync` takes
+the second body's number before it commits the first.
+
+At first only names with a predicted rename waited. Files with their final name then fell from 3,429 (1.46) to 1,597 (3.13) with 128 threads, through
+conflicts, pool records and open lists, and random temporary names from 1,874 to 836. With a permit for every `O_CREAT`, they have 3,303 and 1,827.
+
+**Staging directories.** Their renames wait for one lock per mount, and the minimum of four permits kept adding files to that queue: 317 (15.8) with 128 threads, against 1,249 with 16.
+Suspending the minimum for 8 round trips after each such rename gave 579, since a rename without intents takes longer. Suspending it from the rename's start gave 800, and 1,069 (4.67) with
+`--warmup 8`.
+
+## Costs
+
+- Opens with `O_CREAT` of existing files in one directory run two at a time, until their last lookup. Not measured.
+- Creates that the kernel refuses with `EACCES` keep their permits for up to four round trips, unless their threads make another call.
+- Without call counters nothing changes.
+
+**Tests.** `CreateAdmissionTest`, and `tests/regression/bug_3340_crowded_publishers.py`, in which a file took 4.57 CAWs instead of 3.18 before.

@@ -17,6 +17,8 @@ DATA PROTECT on a write is the exception: 15 s after its start, writes fail at o
 | Like an outage for as long as it lasts. | By reading: nothing is lost, but `open` and `stat` write keys and marks, so nobody could read an array that has made itself read-only. |
 | An outage for 15 s, and then a full pool. Chosen. | In the tests, 10 s fail no call, an open file keeps its writes for 10 minutes, and a read during a lasting protection takes under 1 s. |
 
+A file that is closed after those 15 s [keeps its writes too](bug-710-writes-on-full-thin-pool.md).
+
 **What remains.** After 15 s the error is `ENOSPC` rather than `EROFS`, because about twenty places in the node give that code the meaning
 "refused, and the sector is intact". The log names the cause. An array that reports a lost sector only as INTERNAL TARGET FAILURE
 now causes timeouts instead of `EIO`.

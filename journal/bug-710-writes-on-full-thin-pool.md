@@ -10,12 +10,16 @@ and its descriptors gave `EIO` even after space had returned. Seed 2001070 showe
 **Fix.** After `ENOSPC`, from a pool or from the volume, the buffer stays while the file has a valid handle, and the commit
 is repeated. The loss on a full volume was not shown on real mounts.
 
-**Open.** A file whose last `close` has failed with `ENOSPC` still loses its writes and is marked. `710.writes_outlive_failed_close` is an
-expected failure; a fix must replace `710.failed_close_marks_file` and `ClosedFileLosesItsWritesAfterReportingNoSpace`, which require the reported loss.
+**Second fix: the last `close`.** A file whose last `close` had failed with `ENOSPC` still lost its writes, and was marked. The same held after 15 s of
+write protection (bug 1505). The buffer now stays without a handle too.
 
-**Attempt.** Keeping the buffer without a handle saved the writes, but a peer's read of the closed file then gave `ETIMEDOUT`. Its synced
-contents would be unreadable on all peers until the pool grows, and no descriptor remains whose `close` could end that. It was not kept, since `close` has reported
-these writes as failed.
+| option | result |
+| --- | --- |
+| Discard the buffer, since `close` has reported the failure. | Peers read the synced contents at once, but few programs check `close`, and none can repeat it. This was the first choice. |
+| **Keep it.** | No loss. A peer's read of that file gives `ETIMEDOUT` until the pool grows, as for an open file. An unlink on any node works, and an unmount marks the file. |
+
+`710.writes_outlive_failed_close` fails without it. `710.failed_close_marks_file` and `ClosedFileLosesItsWritesAfterReportingNoSpace` required the loss.
+`710.unmount_after_failed_close_marks_file` and `ClosedFileKeepsItsWritesAfterReportingNoSpace` replace them.
 
 **Test.** `bug_710_writes_on_full_thin_pool.py`, of which four cases fail on 653f0d1. Two unit tests required the loss and
 were replaced. Three cases of `RefusedSectorTest` now cause their loss with a medium error.

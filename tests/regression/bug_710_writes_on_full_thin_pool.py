@@ -49,20 +49,31 @@ def check_repeated_fsync(cluster):
 
 
 @register_case()
-def check_failed_close_marks_file(cluster):
+def check_writes_outlive_failed_close(cluster):
     descriptor, peer_path = write_to_full_pool(cluster, "--kind", "write")
     expect_equal(get_outcome(os.close, descriptor), "ENOSPC", "close")
+    # The peer's request makes the writer repeat its commit.
+    read = BackgroundCall(read_file, peer_path)
+    read.receive_outcome(5)
+    cluster.clear_faults()
+    expect_equal(read_file(peer_path), DATA, "the contents")
+    expect_equal(get_outcome(os.rename, peer_path, f"{peer_path}.1"), "ok", "rename")
+
+
+@register_case()
+def check_unmount_after_failed_close_marks_file(cluster):
+    descriptor, peer_path = write_to_full_pool(cluster, "--kind", "write")
+    expect_equal(get_outcome(os.close, descriptor), "ENOSPC", "close")
+    cluster.run_command("umount", cluster.get_mount_point("writer")).check_returncode()
     expect_equal(get_outcome(read_file, peer_path), b"", "the contents")
     cluster.clear_faults()
     expect_equal(get_outcome(os.rename, peer_path, f"{peer_path}.1"), "EIO", "rename")
 
 
-@register_case(wrong_result="the size: 0,")
-def check_writes_outlive_failed_close(cluster):
+@register_case("writer", "peer")
+def check_file_is_deleted_after_failed_close(cluster, variant):
     descriptor, peer_path = write_to_full_pool(cluster, "--kind", "write")
-    assert get_outcome(os.close, descriptor) == "ENOSPC"
-    # The peer's request makes the writer repeat its commit.
-    read = BackgroundCall(read_file, peer_path)
-    read.receive_outcome(5)
-    cluster.clear_faults()
-    expect_equal(len(read_file(peer_path)), len(DATA), "the size")
+    expect_equal(get_outcome(os.close, descriptor), "ENOSPC", "close")
+    path = f"{cluster.get_mount_point(variant)}/log"
+    expect_equal(get_outcome(os.unlink, path), "ok", "unlink")
+    expect_equal(get_outcome(os.stat, peer_path), "ENOENT", "stat")

@@ -170,15 +170,15 @@ TEST_P(FullThinPoolTest, OtherFilesBufferNoWritesUntilSpaceHasReturned) {
   AddSpace();
 }
 
-TEST_P(FullThinPoolTest, ClosedFileLosesItsWritesAfterReportingNoSpace) {
+TEST_P(FullThinPoolTest, ClosedFileKeepsItsWritesAfterReportingNoSpace) {
   WaitForBackgroundCommit();
   EXPECT_EQ(RunForErrno(first_.Sync(handle_)), ENOSPC);
   EXPECT_EQ(RunForErrno(first_.Flush(handle_)), ENOSPC);
   first_.Release(handle_);
   WaitForBackgroundCommit();
   AddSpace();
-  EXPECT_EQ(first_.GetLossCount(), 1);
-  EXPECT_EQ(ReadText(first_, "file"), "");
+  EXPECT_TRUE(ReadText(second_, "file") == std::string(kBlockSize, 'x'));
+  EXPECT_EQ(first_.GetLossCount(), 0);
   WriteDurably(first_, "file", "rewritten");
   EXPECT_EQ(ReadText(second_, "file"), "rewritten");
 }

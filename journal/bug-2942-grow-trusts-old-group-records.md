@@ -24,6 +24,7 @@ table, and erases each record by a compare-and-write, the first one last. It rea
 
 **Cost.** One read per 2 GiB that is added, beside the compare-and-write that each region already took. Reading every table would have been 50 GB for 400 TB.
 
-**What remains,** by a tester's reading. If the copied image ends inside a region's table, it replaces the first record and leaves later ones, which `grow` then misses.
+**Second fix.** If the copied image ends inside a region's table, it replaces the first record and leaves later ones, which `grow` missed. An image can end at any sector, and the
+records of mapped groups are sparse, so no sample is enough. `grow` now reads each added region's whole table: at most 256 KiB per 2 GiB, eight at a time, in the same number of commands.
 
-**Test.** `tests/regression/bug_2942_grow_trusts_old_group_records.py`.
+**Tests.** `tests/regression/bug_2942_grow_trusts_old_group_records.py`, and `GrowTest.ErasesStaleGroupRecordAfterAnErasedOne` for the second fix.

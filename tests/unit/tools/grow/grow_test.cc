@@ -32,6 +32,14 @@ TEST_F(GrowTest, AddsGroupsAndClearsHintOfPartialRegion) {
             report.capacity_bytes - report.previous_capacity_bytes);
 }
 
+// Bug 2942. The image of the volume has overwritten the region's first record.
+TEST_F(GrowTest, ErasesStaleGroupRecordAfterAnErasedOne) {
+  const RecordAddress address = superblock.GetGroupAddress((4 * superblock.groups_per_region) + 1);
+  Put(address, Group());
+  ASSERT_THAT(runtime.Run(GrowVolume(volume)), Succeeds());
+  EXPECT_TRUE(runtime.Run(volume.ReadSector(address.sector)).value() == Sector());
+}
+
 TEST_F(GrowTest, AbortsPendingIntentBeforeReplacingIt) {
   Put(last_region, Region{.is_full = true});
   PutIntent(last_region, {live, 3}, EncodeBody(Region{.initialized_group_count = 1}));

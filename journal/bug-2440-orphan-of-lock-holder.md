@@ -6,4 +6,4 @@
 - **Cause.** The node looked for the lock's descriptor in the caller and its current ancestors. An orphan has neither.
 - **Fix.** [An orphan counts if it may descend from the holder](orphans-of-lock-holders.md), also after a restart of the node.
 - **Test.** `tests/regression/bug_2440_orphan_of_lock_holder.py`. All `orphaned_worker` cases fail on 0.4.0.
-- **Left open.** `worker_below_undetectable_subreaper`.
+- **Later.** [A mark](bug-2981-missed-orphans.md#the-mark) finds the orphans below a subreaper.

@@ -30,6 +30,8 @@ Only the last was built.
 
 ## What is left
 
+[A mark](bug-2981-missed-orphans.md#the-mark) was added later. The first three items now concern only processes without it.
+
 - A subreaper that shares its jobs' session, process group and cgroup, and is not the node's, looks like any job runner. Its orphans are not refused.
 - Nor are those of a subreaper, if they have a new process group in its session and cgroup. They look like the jobs of a shell or a runner (bug 2981).
 - Nor is a worker that has left both the holder's session and its cgroup, as a service that it has asked systemd to start.

@@ -20,7 +20,7 @@ RANGE_LOCK_STATEMENT = """try:
 """
 
 
-@register_case(wrong_result="the successor's file: b'stale'")
+@register_case()
 def check_orphan_with_own_process_group(cluster):
     """timeout(1) calls setpgid(2), unless it has --foreground. The subreaper has no terminal."""
     command = "timeout --foreground 300" if cluster.is_control else "timeout 300"

@@ -95,6 +95,8 @@ LockOrigin ReadLockOriginWithoutTime(pid_t locker_id) {
 }
 
 LockOrigin ReadLockOrigin(pid_t locker_id, pid_t opener_id) {
+  MarkHolder(opener_id);
+  MarkHolder(locker_id);
   LockOrigin origin = ReadLockOriginWithoutTime(locker_id);
   // In this order, because other threads can fork meanwhile.
   origin.start_time = ReadProcessClock();
@@ -114,7 +116,13 @@ pid_t FindOwnReaper() {
 OrphanInspection::OrphanInspection(pid_t thread_id)
     : ids_(ReadProcessIds(thread_id)),
       parent_ids_(ReadProcessIds(ids_.parent_id)),
-      cgroup_(ReadCgroupPath(thread_id)) {}
+      cgroup_(ReadCgroupPath(thread_id)),
+      mark_(ReadHolderMark(ids_.process_id)) {}
+
+bool OrphanInspection::HasForeignMark() const {
+  const pid_t inherited_id = mark_.GetInheritedId(ids_.process_id);
+  return inherited_id != 0 && inherited_id != ReadHolderMark(ids_.parent_id).holder_id;
+}
 
 bool OrphanInspection::MayHaveInheritedFrom(const LockOrigin& origin) const {
   // A process can leave its session only for a new one.
@@ -123,7 +131,7 @@ bool OrphanInspection::MayHaveInheritedFrom(const LockOrigin& origin) const {
 }
 
 bool OrphanInspection::MayBeAdopted(const LockOrigin& origin) const {
-  if (parent_ids_.is_namespace_init || ids_.parent_id == FindOwnReaper()) {
+  if (parent_ids_.is_namespace_init || ids_.parent_id == FindOwnReaper() || HasForeignMark()) {
     return true;
   }
   if (!MayBeAncestorOf(origin, ids_.parent_id)) {
@@ -146,13 +154,19 @@ bool OrphanInspection::MayHaveInheritedDescriptor(const LockOrigin& origin) cons
          !HasStartedBefore(origin, ReadProcessStart(ids_.process_id));
 }
 
-bool OrphanInspection::MayDescendFrom(const LockOrigin& origin) const {
+bool OrphanInspection::MayDescendFrom(const LockOrigin& origin, pid_t opener_id) const {
   if (ids_.parent_id == 0 || ids_.process_id == getpid()) {
     return false;
   }
   // If the parent has exited since `ids_` was read, the process is an orphan.
   const bool has_parent_exited = parent_ids_.process_id == 0;
-  if (!MayHaveInheritedFrom(origin) || !(has_parent_exited || MayBeAdopted(origin))) {
+  const auto is_holder = [&](pid_t id) {
+    return id != 0 && (id == opener_id || id == origin.ancestor_ids.front());
+  };
+  const bool has_mark_of_holder =
+      is_holder(mark_.GetInheritedId(ids_.process_id)) || is_holder(mark_.outer_holder_id);
+  if (!(has_mark_of_holder && HasForeignMark()) &&
+      !(MayHaveInheritedFrom(origin) && (has_parent_exited || MayBeAdopted(origin)))) {
     return false;
   }
   // Each process descends from the leader of its session. The holder may have become one.

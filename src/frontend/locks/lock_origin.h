@@ -11,6 +11,7 @@
 #include <string>
 
 #include "frontend/linux/process_descriptors.h"
+#include "frontend/locks/holder_mark.h"
 
 namespace diskbound {
 
@@ -32,8 +33,8 @@ struct LockOrigin {
   std::array<pid_t, 16> ancestor_ids{};
 };
 
-// For the first lock request on a handle that `opener_id` has opened. Blocks while a child of
-// either thread's process is in execve(2).
+// For the first lock request on a handle that `opener_id` has opened. Marks the processes of
+// both threads as holders. Blocks while a child of either is in execve(2).
 LockOrigin ReadLockOrigin(pid_t locker_id, pid_t opener_id);
 // Like ReadLockOrigin, but does not block, and allows for descendants of any age.
 LockOrigin ReadLockOriginWithoutTime(pid_t locker_id);
@@ -48,8 +49,9 @@ class OrphanInspection {
   explicit OrphanInspection(pid_t thread_id);
 
   // Whether the parent may have adopted the process from the holder's descendants. If nothing else
-  // excludes that, it blocks while the process is in execve(2).
-  [[nodiscard]] bool MayDescendFrom(const LockOrigin& origin) const;
+  // excludes that, it blocks while the process is in execve(2). `opener_id` is the process that has
+  // opened the lock's handle.
+  [[nodiscard]] bool MayDescendFrom(const LockOrigin& origin, pid_t opener_id) const;
   // Whether the process, whatever its parent, may have inherited a descriptor from the holder.
   [[nodiscard]] bool MayHaveInheritedDescriptor(const LockOrigin& origin) const;
 
@@ -57,10 +59,13 @@ class OrphanInspection {
   [[nodiscard]] bool MayHaveInheritedFrom(const LockOrigin& origin) const;
   // The parent adopts orphans, or the process shows that its parent may not have forked it.
   [[nodiscard]] bool MayBeAdopted(const LockOrigin& origin) const;
+  // Whether the process has inherited a mark that its parent lacks.
+  [[nodiscard]] bool HasForeignMark() const;
 
   ProcessIds ids_;
   ProcessIds parent_ids_;
   std::string cgroup_;
+  HolderMark mark_;
 };
 
 }  // namespace diskbound

@@ -98,7 +98,7 @@ class AncestryInspection {
       if (!orphan) {
         orphan.emplace(process_id);
       }
-      if (orphan->MayDescendFrom(handle.users.origin) && IsOpen(handle)) {
+      if (orphan->MayDescendFrom(handle.users.origin, handle.users.opener) && IsOpen(handle)) {
         orphan_locks_.insert(&handle);
       }
     }

@@ -42,3 +42,16 @@ count for a first transfer, because it may be a socket's.
 
 **Left open,** as expected failures: io_uring's first use of a position follows a plain transfer in that direction, and then comes a plain transfer in the other
 direction, or after the ring's close. Only an inspection of every sequential transfer would find it, which makes a small one about four times as slow.
+
+## io_uring announces itself
+
+The last paragraph assumed that only an inspection can tell io_uring's request from a plain one. But FUSE files lack `FMODE_NOWAIT`, so io_uring must learn that a transfer will not block.
+It either polls the file first, or hands the transfer to a worker thread. The node had answered the first POLL with `ENOSYS`, after which the kernel sends none.
+
+**Fix.** The node answers POLL with the kernel's default, and inspects the next transfer of that thread on that handle. It also inspects each transfer of a thread named `iou-wrk-*`.
+Plain sequential transfers still get no inspection.
+
+**Tests.** Both variants of `closed_ring_between_plain_writes`, and `write_after_plain_read_and_io_uring_read`, fail without it.
+
+**Left open.** With `O_NONBLOCK`, io_uring does neither (`closed_ring_between_nonblocking_writes`). Inspecting all such descriptors would slow `tar`, which opens its files that way.
+The entry of a registered file still does not name its file.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/text_file.h"
 #include "frontend/callers/control_blocks.h"
 #include "frontend/linux/linux_kernel.h"
 
@@ -16,12 +17,34 @@ FilePositions::FilePositions(TransferInspector& inspector, WorkerPool& workers)
       required_flags_(strverscmp(GetKernelRelease().c_str(), "6.13") < 0 ? O_DIRECT : 0),
       is_advanced_by_extension_(strverscmp(GetKernelRelease().c_str(), "7.3") >= 0) {}
 
+void FilePositions::RecordPoll(FileHandle handle, pid_t thread_id) {
+  const size_t* const count = poll_counts_.Find({handle, thread_id});
+  poll_counts_.Insert({handle, thread_id}, count != nullptr ? *count + 1 : 1);
+}
+
+bool FilePositions::TakePoll(const Transfer& transfer) {
+  size_t* const count = poll_counts_.Find({transfer.handle, transfer.thread_id});
+  if (count != nullptr && --*count == 0) {
+    poll_counts_.Erase({transfer.handle, transfer.thread_id});
+  }
+  return count != nullptr;
+}
+
+bool FilePositions::IsIoUringWorker(pid_t thread_id) {
+  if (const bool* const is_worker = is_worker_by_thread_.Find(thread_id)) {
+    return *is_worker;
+  }
+  const std::string name = ReadTextFile(fmt::format("/proc/{}/comm", thread_id)).value_or("");
+  return is_worker_by_thread_.Insert(thread_id, name.starts_with("iou-wrk-"));
+}
+
 PositionCheck FilePositions::RecordTransfer(const Transfer& transfer, int open_flags) {
   if ((open_flags & required_flags_) != required_flags_) {
     return PositionCheck::kNone;
   }
   const History* const previous = histories_.Find(GetKey(transfer));
-  const bool is_first = previous == nullptr || transfer.offset == 0;
+  const bool is_first = TakePoll(transfer) || previous == nullptr || transfer.offset == 0 ||
+                        IsIoUringWorker(transfer.thread_id);
   const bool is_repeated =
       previous != nullptr && previous->last.size > 0 &&
       (previous->last.offset == transfer.offset || previous->call_offset == transfer.offset);

@@ -7,7 +7,8 @@ namespace diskbound {
 
 enum class PositionCheck : uint8_t {
   kNone,
-  // The handle's first transfer in its direction, or one at offset 0.
+  // The handle's first transfer in its direction, one at offset 0, or one that io_uring may have
+  // sent.
   kFirstTransfer,
   // The transfer starts where the handle's previous call in that direction may have.
   kRepeatedOffset,
@@ -20,6 +21,9 @@ class FilePositions {
  public:
   FilePositions(TransferInspector& inspector, WorkerPool& workers);
 
+  // Unless the file has O_NONBLOCK, io_uring either polls it before each transfer, or leaves the
+  // transfer to a worker thread.
+  void RecordPoll(FileHandle handle, pid_t thread_id);
   PositionCheck RecordTransfer(const Transfer& transfer, int open_flags);
   // A transfer that has moved no data may be repeated, unless CheckExplicitOffset has refused it.
   void RecordResult(const Transfer& transfer, const Result<size_t>& size) {
@@ -45,6 +49,9 @@ class FilePositions {
 
   static Key GetKey(const Transfer& transfer) { return {transfer.handle, transfer.is_write}; }
   void ForgetTransfer(const Transfer& transfer);
+  // Returns whether a poll has preceded `transfer` and no other one.
+  bool TakePoll(const Transfer& transfer);
+  bool IsIoUringWorker(pid_t thread_id);
 
   TransferInspector& inspector_;
   WorkerPool& workers_;
@@ -53,6 +60,8 @@ class FilePositions {
   // The kernel does advance the position after a write that extends the file.
   bool is_advanced_by_extension_;
   BoundedCache<Key, History> histories_{kThreadHistorySize};
+  BoundedCache<std::pair<FileHandle, pid_t>, size_t> poll_counts_{kThreadHistorySize};
+  BoundedCache<pid_t, bool> is_worker_by_thread_{kThreadHistorySize};
 };
 
 }  // namespace diskbound

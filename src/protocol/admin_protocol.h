@@ -39,6 +39,14 @@ inline constexpr uint32_t kCommand = _IOWR(0xDB, 0x50, Message);
 // stores nothing.
 inline constexpr const char* kWriteIntentAttributeName = "system.diskbound.write_intent";
 
+// A security module sees no removal in an ioctl. So between its write intent and kRemoveTree, the
+// thread must pass these names in that directory to unlink(2) and to rmdir(2), and both requests
+// must reach the node. Landlock's rights apply to everything below a directory too. The names are
+// too long for an entry.
+inline constexpr size_t kProbeNameSize = 256;
+inline std::string GetFileProbeName() { return std::string(kProbeNameSize, 'f'); }
+inline std::string GetDirectoryProbeName() { return std::string(kProbeNameSize, 'd'); }
+
 template <typename Value>
 Bytes EncodeValue(const Value& value) {
   Bytes bytes;

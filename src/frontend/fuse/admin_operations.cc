@@ -39,12 +39,19 @@ AdminHandlers CreateAdminHandlers() {
   return handlers;
 }
 
-bool TakeWriteIntent(Request& request, fuse_ino_t node_id) {
+Status TakeWriteIntent(Request& request, fuse_ino_t node_id, Operation operation) {
   auto& intents = request.GetMount().write_intents;
-  const InodeId* const directory = intents.Find(request.GetThreadId());
-  const bool has_intent = directory != nullptr && *directory == request.GetInode(node_id);
+  const WriteIntent* const found = intents.Find(request.GetThreadId());
+  const WriteIntent intent = found != nullptr ? *found : WriteIntent();
   intents.Erase(request.GetThreadId());
-  return has_intent;
+  if (intent.directory != request.GetInode(node_id)) {
+    return MakeError(EROFS);
+  }
+  if (operation == admin_protocol::kRemoveTree &&
+      !(intent.may_remove_files && intent.may_remove_directories)) {
+    return MakeError(EACCES);
+  }
+  return {};
 }
 
 Task<Result<Bytes>> RunAdminOperation(Request& request, fuse_ino_t node_id,
@@ -55,8 +62,8 @@ Task<Result<Bytes>> RunAdminOperation(Request& request, fuse_ino_t node_id,
     co_return MakeError(EOPNOTSUPP, "the node does not know operation {}; it runs another release",
                         fmt::underlying(message.operation));
   }
-  if (handler->second.changes_volume && !TakeWriteIntent(request, node_id)) {
-    co_return MakeError(EROFS);
+  if (handler->second.changes_volume) {
+    CO_RETURN_IF_ERROR(TakeWriteIntent(request, node_id, message.operation));
   }
   const std::span argument = std::span(message.data).first(message.size);
   co_return co_await handler->second.run(request, request.GetKernelInode(node_id),

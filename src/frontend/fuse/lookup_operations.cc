@@ -6,6 +6,7 @@
 #include "frontend/dentries/nested_mounts.h"
 #include "frontend/dentries/rename_lookups.h"
 #include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/removal_probes.h"
 #include "frontend/fuse/replies.h"
 #include "frontend/fuse/snapshot_operations.h"
 
@@ -65,6 +66,9 @@ Task<uint64_t> PrepareReplySize(Request& request, KernelInode inode, uint64_t si
 }
 
 Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
+  if (name.size() > kMaxNameSize) {
+    co_return LookUpRemovalProbe(request, parent, name);
+  }
   CO_ASSIGN_OR_RETURN(const EntryName entry, request.GetEntryName(parent, std::move(name)));
   MountState& mount = request.GetMount();
   const pid_t thread_id = request.GetThreadId();

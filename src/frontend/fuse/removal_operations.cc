@@ -1,6 +1,7 @@
 #include "frontend/fuse/removal_operations.h"
 
 #include "frontend/fuse/dispatch.h"
+#include "frontend/fuse/removal_probes.h"
 
 namespace diskbound {
 namespace {
@@ -26,6 +27,9 @@ Task<Status> RunRemoval(Request& request, uint64_t node_id, EntryName& entry,
 }
 
 Task<Status> Unlink(Request& request, fuse_ino_t parent, std::string name) {
+  if (name.size() > kMaxNameSize) {
+    co_return RecordRemovalProbe(request, parent, name);
+  }
   CO_ASSIGN_OR_RETURN(EntryName entry, request.GetEntryName(parent, std::move(name)));
   const auto unlink = [&] { return request.GetFilesystem().Unlink(request.GetCaller(), entry); };
   Status status =
@@ -54,6 +58,9 @@ Task<Status> RemoveUnlessMoved(Filesystem& filesystem, EntryName& entry,
 }
 
 Task<Status> RemoveDirectory(Request& request, fuse_ino_t parent, std::string name) {
+  if (name.size() > kMaxNameSize) {
+    co_return RecordRemovalProbe(request, parent, name);
+  }
   CO_ASSIGN_OR_RETURN(EntryName entry, request.GetEntryName(parent, std::move(name)));
   MountState& mount = request.GetMount();
   mount.repeated_calls.DiscardEarlierCall(request.GetThreadId(), entry.name);

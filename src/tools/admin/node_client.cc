@@ -61,6 +61,11 @@ Result<Bytes> CallNode(const std::string& path, admin_protocol::Operation operat
     return errno == EOPNOTSUPP ? MakeForeignMountError(path)
                                : MakeSystemError("cannot change", QuoteText(path));
   }
+  // The node reports a probe that has not arrived.
+  if (operation == admin_protocol::kRemoveTree) {
+    unlinkat(directory, admin_protocol::GetFileProbeName().c_str(), 0);
+    unlinkat(directory, admin_protocol::GetDirectoryProbeName().c_str(), AT_REMOVEDIR);
+  }
   Result<Bytes> result = QueryNode(directory, operation, argument);
   if (HasErrorCode(result, ENOTTY)) {
     return MakeForeignMountError(path);

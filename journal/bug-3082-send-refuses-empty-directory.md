@@ -1,11 +1,11 @@
-# Bug 3082: send refuses an empty directory that its caller may list but not search
+# Bug 3082: send refused an empty directory that its caller may list but not search
 
-**Found by** `bug_2553_random_commands.py`, with `DISKBOUND_SEED=8`. **State:** open, as in 0.4.0. No fix was built.
+**Found by** `bug_2553_random_commands.py`, with `DISKBOUND_SEED=8`.
 
-**Symptom.** `send` by a user exits with 1 and names the directory. `tar` archives it.
+**Symptom.** `send` by a user exited with 1 and named the directory. `tar` archives it.
 
-**Cause.** By reading, `NameReader::Open` opens "." below its descriptor, which takes the permission to search.
+**Cause.** `NameReader::Open` opened "." below its descriptor, which takes the permission to search.
 
-**Possible fix.** Reopen the descriptor through `/proc/self/fd`.
+**Fix.** After `EACCES` it reopens the descriptor through `/proc/self/fd`, which takes only the permission to read.
 
-**Test.** `bug_3082_*`, an expected failure.
+**Test.** `bug_3082_*`, which fails without the fix.

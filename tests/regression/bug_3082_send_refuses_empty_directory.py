@@ -1,4 +1,4 @@
-"""send by a user fails at an empty directory that the user may list but not search, unlike tar.
+"""Like tar, send archives an empty directory that the user may list but not search.
 
 The control lets the user search it.
 """
@@ -11,7 +11,7 @@ from snapshot_commands import run_diskbound
 USER_ID = 1000
 
 
-@register_case(wrong_result=r"the result of send: \(1, .*Permission denied")
+@register_case()
 def check_listable_empty_directory_is_sent(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     project = f"{root}/project"

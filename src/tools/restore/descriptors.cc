@@ -6,6 +6,11 @@
 #include <unistd.h>
 
 namespace diskbound {
+namespace {
+
+std::string GetDescriptorPath(int number) { return fmt::format("/proc/self/fd/{}", number); }
+
+}  // namespace
 
 tl::unexpected<Error> MakeCallError(std::string_view action) {
   return MakeSystemError("cannot", action);
@@ -21,7 +26,7 @@ OwnedDescriptor::~OwnedDescriptor() {
   }
 }
 
-std::string OwnedDescriptor::GetPath() const { return fmt::format("/proc/self/fd/{}", number_); }
+std::string OwnedDescriptor::GetPath() const { return GetDescriptorPath(number_); }
 
 Result<struct stat> OwnedDescriptor::ReadStatus() const {
   struct stat status{};
@@ -56,8 +61,13 @@ Status WriteExactly(const OwnedDescriptor& file, uint64_t offset, std::string_vi
 }
 
 Result<NameReader> NameReader::Open(int directory, std::string action) {
-  ASSIGN_OR_RETURN(OwnedDescriptor descriptor,
-                   OpenDescriptor(directory, ".", O_RDONLY | O_DIRECTORY, action));
+  constexpr int kFlags = O_RDONLY | O_DIRECTORY;
+  Result<OwnedDescriptor> reopened = OpenDescriptor(directory, ".", kFlags, action);
+  // The lookup of "." requires the permission to search, which a listing does not.
+  if (HasErrorCode(reopened, EACCES)) {
+    reopened = OpenDescriptor(AT_FDCWD, GetDescriptorPath(directory), kFlags, action);
+  }
+  ASSIGN_OR_RETURN(OwnedDescriptor descriptor, std::move(reopened));
   DIR* const stream = fdopendir(descriptor.Get());
   if (stream == nullptr) {
     return MakeCallError(action);

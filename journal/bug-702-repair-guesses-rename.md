@@ -59,3 +59,11 @@ leave images that differ only in a time. [Bug 1741](bug-1741-lock-undoes-rename.
 **Fifth fix: no guess after another change.** If the inode of format 2 shows any change but one of its change time, the repair renames nothing. It reports the file,
 and moves it to `lost+found` (`DeferredIntentToolTest.LostJournalGuessesNoNameForAChangedFileOfFormat2`). A change of the change time alone, as by a link and an unlink,
 still counts as the rename, because every published file looks like that.
+
+**Sixth fix, and a correction.** A link and an unlink were already caught, because the value below the intent has two links (`LostJournalGuessesNoNameAfterALinkAndAnUnlinkInFormat2`).
+A lock was not: it changes no field that the fifth fix compared. A rename sets the change time, so an inode whose two times are equal now goes to `lost+found` too
+(`LostJournalGuessesNoNameForALockedFileOfFormat2`).
+
+**Why the rest has no fix.** After a `chmod` to the same mode, the leaf and the inode have the same fields as after the rename; only the lost journal differed
+(`OpenBugChmodToTheSameModeCountsAsARenameInFormat2` and `LostJournalKeepsTheRenameOfAFileOfFormat2` build the same sectors). A repair must treat both alike. A committed intent stays in its
+leaf until the next change, so refusing the guess would take the last published file of each such leaf from its confirmed name.

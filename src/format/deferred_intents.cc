@@ -116,12 +116,13 @@ bool IsEntryOutcomeUnknown(const Inode& inode, const RecordImage& image) {
   if (!inode.predates_format3 || IsPostdated(inode)) {
     return false;
   }
-  // A rename changes only the change time.
+  // A rename changes only the change time, which then differs from the modification time.
   std::optional<Inode> base = DecodeBody<Inode>(image.previous_body.value_or(Bytes()));
   if (base) {
     base->change_time = inode.change_time;
   }
-  return !base || GetSnapshotFields(*base) != GetSnapshotFields(inode);
+  return !base || inode.change_time == inode.modification_time ||
+         GetSnapshotFields(*base) != GetSnapshotFields(inode);
 }
 
 Bytes AbortInodeIntent(const Bytes& body) {

@@ -255,6 +255,34 @@ TEST_F(DeferredIntentToolTest, LostJournalGuessesNoNameForAChangedFileOfFormat2)
   EXPECT_EQ(GetInode(tile).mode, S_IFREG | 0444);
 }
 
+TEST_F(DeferredIntentToolTest, LostJournalGuessesNoNameForALockedFileOfFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  BeginChange([](Inode& inode) { ++inode.lock_epoch; });
+  EXPECT_THAT(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+              testing::IsEmpty());
+}
+
+TEST_F(DeferredIntentToolTest, LostJournalGuessesNoNameAfterALinkAndAnUnlinkInFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  auto linked = ReadResolvedRecord<Inode>(tile.GetAddress());
+  linked.link_count = 2;
+  Put(tile.GetAddress(), linked);
+  BeginChange([](Inode& inode) {
+    inode.link_count = 1;
+    ++inode.change_time;
+  });
+  EXPECT_THAT(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}),
+              testing::IsEmpty());
+}
+
+// Bug 702. The sectors equal those of LostJournalKeepsTheRenameOfAFileOfFormat2.
+TEST_F(DeferredIntentToolTest, OpenBugChmodToTheSameModeCountsAsARenameInFormat2) {
+  ConvertTileToFormat2(/*time_offset=*/0);
+  BeginChange([](Inode& inode) { ++inode.change_time; });
+  EXPECT_EQ(RepairLostJournal({.last_sequence = 3, .uncommitted_offsets = {1}}).count("tile.png"),
+            1);
+}
+
 TEST_F(DeferredIntentToolTest, LostJournalKeepsASyncedFileBelowTheOrdinaryAbortHorizon) {
   // Release 0.2.0 postdated the change time, and its rename wrote no inode.
   ConvertTileToFormat2(/*time_offset=*/250'000'000);

@@ -40,8 +40,9 @@ Task<Status> CheckChangesAreListed(Node& /*node*/, Session& session, uint32_t ol
                       co_await session.GetRunner().GetEpochGate().ReadRecord());
   co_return record.last_unlisted_epoch <= old_epoch
       ? Status()
-      : MakeError(ENOENT,
-                  "a removal on a full volume or a repair has made changes without a record");
+      : MakeError(
+            ENOENT,
+            "a removal on a full volume, a repair or a takeover has made changes without a record");
 }
 
 Task<Status> AddOrphanCopies(Node& node, Session& /*session*/, const HintSearchPointer& search,

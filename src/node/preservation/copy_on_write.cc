@@ -125,15 +125,27 @@ class CopyPlan {
     return is_found;
   }
 
+  bool ReserveRemovalBlocks() {
+    // For the inode, the leaf and the directory's state.
+    constexpr uint64_t kRemovalCopyCount = 3;
+    Allocator& allocator = session_.GetAllocator();
+    if (!removal_blocks_ && !allocator.NeedsRefill(kRemovalCopyCount)) {
+      removal_blocks_.emplace(allocator.ReserveAvailable(kRemovalCopyCount));
+    }
+    return removal_blocks_.has_value();
+  }
+
   Task<Status> PlanInodeChange(const RecordChange& change, const Inode& inode) {
     const uint32_t birth_epoch = std::max(change.original->tag.epoch, inode.birth_epoch);
     if (inode.mode == 0 || !coverage_.MayCover(birth_epoch)) {
       co_return Status();
     }
     Inode changed = DecodeBody<Inode>(change.GetNewBody()).value_or(Inode());
-    // The last unlink leaves the change time, which is optional then, and so needs no copy.
+    const InodeId id = GetBlockPointer(change.original->address);
+    // The change time is optional after the last unlink, and needs a copy. So it advances only for
+    // an open file, and if that cannot make the unlink wait for space.
     const bool is_last_unlink = inode.link_count == 1 && changed.link_count == 0;
-    if (is_last_unlink) {
+    if (is_last_unlink && !(session_.IsOpen(id) && ReserveRemovalBlocks())) {
       changed.change_time = inode.change_time;
     }
     Inode visible = GetSnapshotFields(changed);
@@ -145,7 +157,6 @@ class CopyPlan {
     if (!is_visible && !is_last_unlink) {
       co_return Status();
     }
-    const InodeId id = GetBlockPointer(change.original->address);
     CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
                         co_await coverage_.ResolveInode(id, inode, ChangesEntry(inode.parent, id)));
     if (is_visible) {
@@ -201,6 +212,8 @@ class CopyPlan {
   // Returns false if the volume is full and RemoveInPlace applies.
   Task<Result<bool>> AllocateBlocks() {
     Allocator& allocator = session_.GetAllocator();
+    // The loop below reserves these again without suspending.
+    removal_blocks_.reset();
     // ENOSPC takes a grace period, so it is not awaited on a volume that looks full.
     if (MayRemoveInPlace() && !allocator.ExpectsSpace(copies_.size())) {
       co_return false;
@@ -376,6 +389,7 @@ class CopyPlan {
   std::vector<PlannedCopy> copies_;
   // One block for each of `copies_`.
   std::vector<Reservation> reservations_;
+  std::optional<Reservation> removal_blocks_;
 };
 
 }  // namespace

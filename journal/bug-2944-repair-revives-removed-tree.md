@@ -10,3 +10,8 @@
 still salvages them all: a file that 0.4.0 has moved in a rebuild also names a removed directory, and dropping it would lose data.
 
 **Test.** `bug_2944_repair_revives_removed_tree.py`, and `RepairVersionsTest.FilesOfARemovedDirectoryAreSalvagedIfEntriesAreLost` for the exception.
+
+**Why the exception has no fix.** A freed file and a live one that 0.4.0 has moved have the same sector: one link, and a parent that is gone. Its bitmap and its entry are the only
+other evidence, and the exception applies only when both are lost. The usage counters give the number of missing inodes, but not which. Dropping them all would lose the live file, so the repair
+returns too many. A tombstone per freed file would cost the compare-and-write that `remove-tree` exists to avoid, and not help the trees that are already freed.
+`removed_files_stay_removed_beside_lost_entries` is the expected failure.

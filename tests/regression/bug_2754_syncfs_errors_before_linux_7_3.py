@@ -8,7 +8,8 @@ import os
 import time
 
 from bug_116_syncfs_without_effect import call_syncfs
-from harness import expect_equal, get_outcome, read_file, register_case, wait_until
+from bug_2755_syncfs_ignores_sigkill import KERNEL_VERSION
+from harness import expect_equal, expect_true, get_outcome, read_file, register_case, wait_until
 from system_calls import libc
 
 
@@ -64,3 +65,18 @@ def check_syncfs_succeeds_without_loss(cluster):
     expect_equal(read_file(f"{root}/file"), b"x" * accepted_count, "the contents")
     directory = client.run_call(os.open, root, os.O_RDONLY)
     expect_equal(client.get_outcome(call_syncfs, directory), "ok", "the syncfs after the fsync")
+
+
+@register_case(wrong_result=r"the results: \[.*'ok'" if (6, 2) <= KERNEL_VERSION < (7, 3) else None)
+def check_concurrent_callers_get_the_error(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=60)
+    writer, *callers = (cluster.start_client() for _ in range(4))
+    directories = [caller.run_call(os.open, root, os.O_RDONLY) for caller in callers]
+    descriptor = writer.run_call(os.open, f"{root}/file", os.O_WRONLY | os.O_CREAT)
+    cluster.inject_fault("--kind", "write", "--no-space", "--latency", "2s")
+    writer.run_call(os.write, descriptor, b"data")
+    for caller, directory in zip(callers, directories):
+        caller.start_call(call_syncfs, directory)
+    outcomes = [caller.receive_outcome() for caller in callers]
+    cluster.clear_faults()
+    expect_true("ok" not in outcomes, f"the results: {outcomes}")

@@ -11,6 +11,8 @@ import time
 from bug_116_syncfs_without_effect import call_syncfs
 from harness import expect_equal, read_file, register_case
 
+KERNEL_VERSION = tuple(map(int, os.uname().release.split("-")[0].split(".")[:2]))
+
 
 def get_process_state(process_id):
     try:
@@ -19,8 +21,7 @@ def get_process_state(process_id):
         return "Z"
 
 
-@register_case()
-def check_sigkill_ends_syncfs(cluster):
+def expect_sigkill_ends_syncfs(cluster, has_other_caller):
     (root,) = cluster.start_nodes("node", lease_seconds=60)
     writer, client = cluster.start_client(), cluster.start_client()
     process_id = client.run_call(os.getpid)
@@ -32,6 +33,9 @@ def check_sigkill_ends_syncfs(cluster):
         client.start_call(os.mkdir, f"{root}/new")
     else:
         client.start_call(call_syncfs, directory)
+    if has_other_caller:
+        other = cluster.start_client()
+        other.start_call(call_syncfs, other.run_call(os.open, root, os.O_RDONLY))
     time.sleep(2)
     assert get_process_state(process_id) in "DS", "the call does not wait"
     os.kill(process_id, signal.SIGKILL)
@@ -41,3 +45,13 @@ def check_sigkill_ends_syncfs(cluster):
     state = get_process_state(process_id)
     cluster.clear_faults()
     expect_equal(state, "Z", "the state 10 s after SIGKILL")
+
+
+@register_case()
+def check_sigkill_ends_syncfs(cluster):
+    expect_sigkill_ends_syncfs(cluster, has_other_caller=False)
+
+
+@register_case(wrong_result="the state 10 s after SIGKILL: 'D'" if KERNEL_VERSION < (7, 3) else None)
+def check_sigkill_ends_syncfs_beside_other_caller(cluster):
+    expect_sigkill_ends_syncfs(cluster, has_other_caller=True)

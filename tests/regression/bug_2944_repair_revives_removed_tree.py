@@ -8,6 +8,7 @@ from snapshot_commands import run_diskbound
 
 FILE_COUNT = 20
 GROUP_RECORD_TYPE = 11
+ROOT_BUCKET_INDEX = 2
 SECTORS_PER_GROUP = 8192
 
 
@@ -18,12 +19,13 @@ def zero_group_records(lun):
         lun.zero_sectors(sector)
 
 
-@register_case()
-def check_removed_files_stay_removed(cluster):
+def expect_removed_files_stay_removed(cluster, loses_entries):
     lun = LunFile(cluster, lease_seconds=4)
     mount = cluster.mount_node("node")
-    write_file(f"{mount}/damaged", b"data")
-    damaged_sector = get_inode_sector(f"{mount}/damaged")
+    os.mkdir(f"{mount}/directory")
+    write_file(f"{mount}/directory/damaged", b"data")
+    damaged_sector = get_inode_sector(f"{mount}/directory/damaged")
+    bucket_sector = get_inode_sector(f"{mount}/directory") + ROOT_BUCKET_INDEX
     os.mkdir(f"{mount}/tree")
     for index in range(FILE_COUNT):
         write_file(f"{mount}/tree/{index}", b"deleted data")
@@ -37,7 +39,7 @@ def check_removed_files_stay_removed(cluster):
 
     def is_tree_freed():
         status = cluster.get_json("status")
-        return status["inode_count"] <= 2 and status["orphan_count"] == 0
+        return status["inode_count"] <= 3 and status["orphan_count"] == 0
 
     wait_until(is_tree_freed, "the tree is freed")
     cluster.stop_nodes()
@@ -45,9 +47,21 @@ def check_removed_files_stay_removed(cluster):
     zero_group_records(lun)
     # The repair searches groups without a bitmap only if an inode is missing.
     lun.zero_sectors(damaged_sector)
+    if loses_entries:
+        lun.zero_sectors(bucket_sector)
     assert cluster.run_tool("fsck", "--repair", check=False).returncode == 1
 
     cluster.mount_node("node")
     directory = f"{mount}/lost+found"
     names = os.listdir(directory) if os.path.exists(directory) else []
     expect_equal(len(names), 0, "the number of salvaged files")
+
+
+@register_case()
+def check_removed_files_stay_removed(cluster):
+    expect_removed_files_stay_removed(cluster, loses_entries=False)
+
+
+@register_case(wrong_result=r"the number of salvaged files: [1-9]")
+def check_removed_files_stay_removed_beside_lost_entries(cluster):
+    expect_removed_files_stay_removed(cluster, loses_entries=True)

@@ -10,19 +10,30 @@
 Heartbeats carry the count since the mount, for `status` and `diskbound_node_deferred_errors_total`.
 A deferred RECOVERED ERROR reports no loss, and is not counted. The fixed format has only 32 bits for the sector, so on a large LUN it may name none.
 
-The node continues. It no longer has the data, the write may have been another host's, and stopping would restore nothing.
+At first the node continued. It no longer has the data, the write may have been another host's, and stopping would restore nothing.
 
 **Test.** `ScsiProtocolTest.DeferredErrorNamesItsSector` and `ScsiFilesystemTest.DeferredErrorsAreCountedInStatusAndMetrics`.
 
 **Cost.** No command.
 
-## Open: changes continue after the report
+## Second fix: changes stop after the report
 
-If the lost write was a bitmap's or a pool's, its blocks can be allocated twice (`OpenBugChangesContinueAfterADeferredError`). No option was built.
+If the lost write was a bitmap's or a pool's, its blocks could be allocated twice, which overwrites synced files. So "stopping would restore nothing" was the wrong test:
+it prevents further losses.
 
-| option | obstacle |
+The count stays in the slot through recoveries and later owners, until `fsck --repair` clears it. Every node reads the slot table at each heartbeat anyway. While any slot has
+a count, `Session` refuses visible transactions with `EROFS`, and no block leaves the bitmaps. Frees continue, because a wrongly freed block is harmless until it is allocated.
+Buffered writes are committed from the pool that the node already owns.
+
+| option | verdict |
 | --- | --- |
 | The node that gets the report refuses changes. | The array reports to one host, and every other node uses the same record. |
-| Each node refuses changes while a slot shows a count. | A crash or an unmount of that node ends the refusal without a check, and reclamation continues meanwhile. |
-| A flag in the volume record, which `fsck` clears. | Nodes of 0.4.0 would ignore it. One lost sector of file data, which its checksum detects, would stop the cluster for an offline check. |
-| That flag, only if the sector holds a record. | The best candidate. The fixed sense format names no sector beyond 2 TiB, and the report can follow the second allocation. |
+| A flag in the volume record. | A new field, and one more read per heartbeat. |
+| Refuse only if the named sector holds a record. | The fixed sense format names no sector beyond 2 TiB, and a failed destage can cover more than the sector that it names. |
+| **The existing count, made permanent.** | No new field and no command. One lost sector of file data stops all changes until an offline check. |
+
+**Tests.** `ScsiDeferredErrorTest`, and the mutants `lost_write_stops_peers` and `lost_write_outlasts_owner`. `DeferredErrorsAreCountedInStatusAndMetrics` required a publish
+to succeed after a report, and now lets the heartbeats receive the reports.
+
+**What no host can fix.** The array can report the loss after the second allocation. Peers learn of it two heartbeats later, and not at all if the node that received it ends before its next
+heartbeat, or if a tool received it.

@@ -28,6 +28,10 @@ tl::unexpected<Error> DescribeTrimFailure() {
       return MakeError(EPERM, "only root can trim a volume");
     case ENOTSUP:
       return MakeError(ENOTSUP, "its LUN is not thin, or has no UNMAP that zeroes sectors");
+    case ERANGE:
+      return MakeError(ERANGE, "its LUN's unmap granularity exceeds what a node can unmap at once");
+    case EROFS:
+      return MakeError(EROFS, "the mount is read-only, or the array has reported a lost write");
     case EREMOTEIO:
       return MakeError(EREMOTEIO, "its LUN refused an UNMAP; no data is affected");
     case EBUSY:

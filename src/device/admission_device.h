@@ -32,6 +32,9 @@ class AdmissionDevice final : public BlockDevice {
   [[nodiscard]] uint32_t GetMaxUnmapSectorCount() const override {
     return device_.GetMaxUnmapSectorCount();
   }
+  [[nodiscard]] UnmapGranularity GetUnmapGranularity() const override {
+    return device_.GetUnmapGranularity();
+  }
   Task<IoStatus> Execute(Command command) override;
   Task<Status> Drain() override { return device_.Drain(); }
   Task<Status> DrainOwnCommands() override { return device_.DrainOwnCommands(); }

@@ -59,6 +59,13 @@ struct Command {
   [[nodiscard]] size_t GetSize() const { return destination.size() + source.size(); }
 };
 
+// An unmap frees only the granules that it covers completely.
+struct UnmapGranularity {
+  uint32_t sector_count = 1;
+  // The first sector of some granule.
+  uint32_t alignment = 0;
+};
+
 // One initiator's access to the LUN, used from one Runtime. Commands in flight together execute in
 // any order. Every command completes within a bounded time, if need be with kUnknown. An
 // implementation never resends a write or a compare-and-write that may have reached the device,
@@ -82,6 +89,7 @@ class BlockDevice {
   [[nodiscard]] virtual uint32_t GetDeferredErrorCount() const { return 0; }
   // The largest Command::unmap_sector_count, or 0 if the device does not support kUnmap.
   [[nodiscard]] virtual uint32_t GetMaxUnmapSectorCount() const { return 0; }
+  [[nodiscard]] virtual UnmapGranularity GetUnmapGranularity() const { return {}; }
 
   virtual Task<IoStatus> Execute(Command command) = 0;
 

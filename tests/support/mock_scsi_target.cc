@@ -203,6 +203,7 @@ Response MockTarget::Execute(MockPath& path, const Request& request) {
       } else if (request.cdb[2] == 0xB0) {
         store_big_u32(&data[8], max_transfer_sectors);
         store_big_u32(&data[20], max_unmap_sectors);
+        store_big_u32(&data[28], unmap_granularity);
         store_big_u32(&data[24], 1);
       } else {
         data[5] = alua_support << 4;
@@ -252,7 +253,10 @@ Response MockTarget::ExecuteTransfer(const MockPath& path, const Request& reques
     for (uint32_t index = 0; index < count; ++index) {
       store.sectors.erase(first + index);
     }
-    unmapped_sector_count += count;
+    const uint64_t size = std::max(unmap_granularity, 1U);
+    const uint64_t first_granule = (first.GetValue() + size - 1) / size;
+    const uint64_t end_granule = (first.GetValue() + count) / size;
+    unmapped_sector_count += (std::max(end_granule, first_granule) - first_granule) * size;
     return {};
   }
   if (request.IsWrite() && is_pool_full) {

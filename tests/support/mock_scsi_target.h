@@ -93,6 +93,8 @@ class MockTarget {
   bool is_thin = false;
   // Above 0, a thin LUN zeroes unmapped sectors.
   uint32_t max_unmap_sectors = 0;
+  // OPTIMAL UNMAP GRANULARITY, in sectors.
+  uint32_t unmap_granularity = 0;
   uint64_t unmapped_sector_count = 0;
   bool is_pool_full = false;
   bool has_aptpl = true;

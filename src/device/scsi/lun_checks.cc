@@ -115,6 +115,11 @@ Task<Result<ProbeCheck>> CheckProvisioning(PathSet& paths, LunProperties& proper
   const bool accepts_descriptors = LoadBigEndian(page, 24, 4) > 0;
   if (properties.are_unmapped_sectors_zero && accepts_descriptors) {
     properties.max_unmap_sector_count = LoadBigEndian(page, 20, 4);
+    properties.unmap_granularity.sector_count = std::max<uint32_t>(LoadBigEndian(page, 28, 4), 1);
+    // The highest bit is UGAVALID.
+    if (IsBitSet(page, 32, 7)) {
+      properties.unmap_granularity.alignment = LoadBigEndian(page, 32, 4) & INT32_MAX;
+    }
   }
   co_return ProbeCheck{
       "provisioning", Severity::kWarning,

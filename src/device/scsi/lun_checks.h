@@ -28,6 +28,7 @@ struct LunProperties {
   bool are_unmapped_sectors_zero = false;
   // As for BlockDevice::GetMaxUnmapSectorCount.
   uint32_t max_unmap_sector_count = 0;
+  UnmapGranularity unmap_granularity;
   bool has_reservations = false;
   bool has_atomicity_defect = false;
 };

@@ -196,8 +196,8 @@ void Path::Complete(Exchange& exchange, Response response) {
   } else if (reply.is_deferred_error) {
     ++lun_state_.deferred_error_count;
     spdlog::error(
-        "the array has lost a write that it had acknowledged: SCSI path {} reports a {}; run "
-        "`diskbound scrub` and `diskbound fsck`",
+        "the array has lost a write that it had acknowledged: SCSI path {} reports a {}; "
+        "unmount all nodes, and run `diskbound fsck --repair --verify-data`",
         info_.name, reply.description);
   }
   // A queued command must resume before this sender can take the free slot for its next command.

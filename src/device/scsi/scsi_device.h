@@ -44,6 +44,9 @@ class ScsiDevice final : public BlockDevice {
   [[nodiscard]] uint32_t GetMaxUnmapSectorCount() const override {
     return report_.properties.max_unmap_sector_count;
   }
+  [[nodiscard]] UnmapGranularity GetUnmapGranularity() const override {
+    return report_.properties.unmap_granularity;
+  }
   // A reservation can keep a host that is not registered from learning whether reads need FUA.
   // A read succeeds, and its result is durable once Register() has succeeded.
   // Like a host adapter, it can repeat a compare-and-write that has Priority::kHeartbeat.

@@ -131,7 +131,8 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   Slot next = slot_.value;
   next.reservation_key = reservation_key_;
   next.second_reservation_key = second_reservation_key_;
-  next.deferred_error_count = volume_.GetDevice().GetDeferredErrorCount();
+  next.deferred_error_count =
+      std::max(next.deferred_error_count, volume_.GetDevice().GetDeferredErrorCount());
   next.needs_space = pressure_.IsSignaledLocally();
   next.needs_space_urgently = pressure_.IsUrgentLocally();
   next.unlisted_key_rows = unlisted_key_rows_;

@@ -1,5 +1,7 @@
 #include "node/membership/membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/concurrency.h"
 
 namespace diskbound {
@@ -12,12 +14,34 @@ Membership::Membership(WriteChannel& channel, SlotIndex slot_index, StoredRecord
       detector_(channel, slot_index, slot.value, std::move(table)),
       pressure_(volume_, detector_),
       renewer_(channel, slot_index, std::move(slot), detector_, pressure_, std::move(callbacks)),
-      rotator_(channel, renewer_) {}
+      rotator_(channel, renewer_) {
+  RecordLostWrites();
+}
+
+void Membership::RecordLostWrites() {
+  const auto has_report = [](const SlotEntry& slot) { return slot.value.deferred_error_count > 0; };
+  if (!has_lost_write_ && std::ranges::any_of(GetTable(), has_report)) {
+    has_lost_write_ = true;
+    spdlog::error("{}", CheckNoLostWrite().error().ToString());
+  }
+}
+
+Status Membership::CheckNoLostWrite() const {
+  if (has_lost_write_ || volume_.GetDevice().GetDeferredErrorCount() > 0) {
+    return MakeError(EROFS,
+                     "the array has reported a lost write, so changes are refused; unmount all "
+                     "nodes, and run `diskbound fsck --repair --verify-data`");
+  }
+  return {};
+}
 
 Task<> Membership::Run(std::function<void()> on_table_read) {
   std::vector<Task<>> loops;
   loops.push_back(renewer_.Run());
-  loops.push_back(detector_.Run(std::move(on_table_read)));
+  loops.push_back(detector_.Run([this, on_table_read = std::move(on_table_read)] {
+    RecordLostWrites();
+    on_table_read();
+  }));
   return WhenAll(std::move(loops));
 }
 

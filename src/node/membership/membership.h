@@ -31,6 +31,10 @@ class Membership {
   // Returns the slot of `incarnation`, reading the table again if the last one has none.
   Task<Result<std::optional<SlotIndex>>> FindSlot(Incarnation incarnation);
 
+  // Fails with EROFS if the device has reported the loss of an acknowledged write since the last
+  // `fsck --repair`. If that write was a bitmap's, blocks that are in use appear free.
+  [[nodiscard]] Status CheckNoLostWrite() const;
+
   // See FailureDetector.
   [[nodiscard]] const SlotTable& GetTable() const { return detector_.GetTable(); }
   [[nodiscard]] int GetMissedHeartbeatCount(SlotIndex slot) const {
@@ -89,6 +93,8 @@ class Membership {
   }
 
  private:
+  void RecordLostWrites();
+
   Volume& volume_;
   const SlotIndex slot_index_;
   OpenLists open_lists_;
@@ -96,6 +102,7 @@ class Membership {
   SpacePressure pressure_;
   LeaseRenewer renewer_;
   KeyRotator rotator_;
+  bool has_lost_write_ = false;
 };
 
 }  // namespace diskbound

@@ -30,9 +30,13 @@ class SpaceTrimmer {
   // Returns the groups of `region` from `first_group` on that are worth an unmap, in order.
   Task<Result<std::vector<SpaceCandidate>>> FindFreeGroups(const RegionEntry& region,
                                                            uint64_t first_group);
-  // Returns the number of unmapped blocks.
+  // Returns the number of unmapped sectors.
   Task<Result<uint64_t>> TrimGroups(std::span<const SpaceCandidate> groups);
-  Task<Status> UnmapBlocks(BlockNumber first_block, BlockNumber end_block);
+  // Unmaps the granules within the range, and returns the number of their sectors.
+  Task<Result<uint64_t>> UnmapBlocks(BlockNumber first_block, BlockNumber end_block);
+  // Returns how many groups of `batch` precede the one in which its last, incomplete granule
+  // starts. The result is positive.
+  [[nodiscard]] size_t CountFinishedGroups(std::span<const SpaceCandidate> batch) const;
 
   TransactionRunner& runner_;
   AllocationPool& pool_;

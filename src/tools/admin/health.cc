@@ -21,9 +21,6 @@ void AddNodeProblems(const NodeStatus& node, std::vector<std::string>& problems)
   if (!node.is_heartbeating) {
     problems.push_back(subject + " has stopped heartbeating");
   }
-  if (node.slot.deferred_error_count > 0) {
-    problems.push_back("the array has reported lost writes to " + subject);
-  }
   // Both times are from the node's clock.
   if (node.report && node.report->error_count > 0 &&
       node.report->last_error.wall_time > node.slot.statistics.wall_time - kErrorLifetime.count()) {
@@ -39,6 +36,9 @@ std::vector<std::string> ListHealthProblems(const VolumeStatus& status) {
   std::vector<std::string> problems;
   if (status.is_in_maintenance) {
     problems.emplace_back("the volume is in maintenance");
+  }
+  if (status.has_lost_write) {
+    problems.emplace_back("the array has reported lost writes, so nodes refuse changes");
   }
   if (status.free_bytes < status.capacity_bytes / 100 * kMinFreePercent) {
     problems.push_back(fmt::format("only {} of {} are free", FormatSize(status.free_bytes),

@@ -134,6 +134,7 @@ Task<Result<VolumeStatus>> StatusMonitor::Poll() {
       continue;
     }
     totals.AddSlot(node->slot, node->slot.usage);
+    status.has_lost_write |= node->slot.deferred_error_count > 0;
     status.orphan_count += node->slot.orphan_count;
     if (node->slot.state == SlotState::kLive || node->slot.state == SlotState::kRecovering) {
       status.orphan_count += node->slot.open_orphan_count;

@@ -58,6 +58,8 @@ struct VolumeStatus {
   // At most a quarter of the incarnation numbers remain.
   bool is_low_on_incarnations = false;
   bool is_in_maintenance = false;
+  // Any slot, even a free one, has a Slot::deferred_error_count.
+  bool has_lost_write = false;
 
   uint64_t capacity_bytes = 0;
   // Includes deleted files that have not been reclaimed.

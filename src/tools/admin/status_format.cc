@@ -82,6 +82,11 @@ std::string FormatSummary(const VolumeStatus& status) {
         "in maintenance: no node can mount until `diskbound fsck --repair` or `diskbound upgrade` "
         "has finished\n";
   }
+  if (status.has_lost_write) {
+    text +=
+        "read-only: the array has lost a write; unmount all nodes, and run `diskbound fsck "
+        "--repair --verify-data`\n";
+  }
   if (!status.damaged_slots.empty()) {
     text += fmt::format("damaged slots: {}; run `diskbound fsck`\n",
                         fmt::join(status.damaged_slots, ", "));
@@ -89,8 +94,8 @@ std::string FormatSummary(const VolumeStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     if (node.slot.deferred_error_count > 0) {
       text += fmt::format(
-          "warning: lost writes that the array has reported to node {}: {}; see its log, and run "
-          "`diskbound scrub`\n",
+          "warning: lost writes that the array has reported to the slot of node {}: {}; see the "
+          "logs\n",
           QuoteText(node.slot.node_name), node.slot.deferred_error_count);
     }
   }

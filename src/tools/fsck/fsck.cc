@@ -15,8 +15,8 @@ constexpr auto kProblemTypeNames = std::to_array<std::string_view>(
      "leaked_inode",    "dangling_entry",     "wrong_entry_type", "misplaced_entry",
      "duplicate_name",  "bad_name",           "wrong_link_count", "wrong_parent",
      "directory_cycle", "bad_inode",          "bad_extent",       "wrong_block_count",
-     "bad_orphan",      "wrong_usage"});
-static_assert(kProblemTypeNames.size() == static_cast<size_t>(ProblemType::kWrongUsage) + 1);
+     "bad_orphan",      "wrong_usage",        "lost_write"});
+static_assert(kProblemTypeNames.size() == static_cast<size_t>(ProblemType::kLostWrite) + 1);
 
 }  // namespace
 

@@ -42,6 +42,8 @@ enum class ProblemType : uint8_t {
   kWrongBlockCount,
   kBadOrphan,
   kWrongUsage,
+  // The array has reported the loss of an acknowledged write to a node.
+  kLostWrite,
 };
 
 // Returns a stable name such as "leaked_block".

@@ -49,6 +49,7 @@ class SlotCheck {
         analysis_.slots_with_late_bodies.insert(index_);
       }
     }
+    ReportLostWrites();
     AddUsage();
     CollectAllocationLogOrphans();
     for (uint32_t record = 0; record < superblock_.pool_record_count; ++record) {
@@ -120,6 +121,17 @@ class SlotCheck {
       analysis_.slots_with_lost_pool.insert(index_);
     }
     analysis_.AddFix(ReplaceRecord(kSlotStage, address, slot_));
+  }
+
+  void ReportLostWrites() {
+    if (slot_.deferred_error_count == 0) {
+      return;
+    }
+    analysis_.Report(ProblemType::kLostWrite, kNoBlock,
+                     fmt::format("the array has reported {} lost writes to an owner of slot {}",
+                                 slot_.deferred_error_count, index_));
+    analysis_.AddFix(EditRecord<Slot>(kSlotStage, Superblock::GetSlotAddress(index_),
+                                      [](Slot& slot) { slot.deferred_error_count = 0; }));
   }
 
   void AddUsage() {

@@ -161,6 +161,34 @@ TEST_F(ScsiFilesystemTest, TrimNeedsAnUnmapThatZeroesSectors) {
   EXPECT_THAT(node.initiator.Run(TrimVolume(node.filesystem)), FailsWithCode(ENOTSUP));
 }
 
+class ScsiLargeRegionTest : public ScsiFilesystemTest {
+ protected:
+  ScsiLargeRegionTest() : ScsiFilesystemTest({.slot_count = 8, .groups_per_region = 512}) {}
+};
+
+// Bug 2860.
+TEST_F(ScsiLargeRegionTest, TrimUnmapsAndCountsWholeGranules) {
+  target.is_thin = true;
+  target.max_unmap_sectors = 100'000;
+  ScsiNode& node = MountNode();
+  const uint64_t free_size = node.initiator.Run(TrimVolume(node.filesystem)).value();
+  ASSERT_THAT(node.initiator.Run(node.filesystem.Unmount()), Succeeds());
+  target.unmapped_sector_count = 0;
+  target.unmap_granularity = (42 << 20) / kSectorSize;
+  ScsiNode& next = MountNode();
+  const uint64_t size = next.initiator.Run(TrimVolume(next.filesystem)).value();
+  EXPECT_EQ(size, target.unmapped_sector_count * kSectorSize);
+  EXPECT_GT(size, free_size * 3 / 4);
+}
+
+TEST_F(ScsiFilesystemTest, TrimRefusesAGranuleThatExceedsABatch) {
+  target.is_thin = true;
+  target.max_unmap_sectors = UINT32_MAX;
+  target.unmap_granularity = (256 << 20) / kSectorSize;
+  ScsiNode& node = MountNode();
+  EXPECT_THAT(node.initiator.Run(TrimVolume(node.filesystem)), FailsWithCode(ERANGE));
+}
+
 TEST_F(ScsiFilesystemTest, TrimUnmapsFreeBlocksButNotAfterATakeover) {
   target.is_thin = true;
   target.max_unmap_sectors = 3000;

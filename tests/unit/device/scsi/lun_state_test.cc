@@ -2,6 +2,7 @@
 #include "device/command_parts.h"
 #include "tools/admin/metrics.h"
 #include "tools/admin/status_format.h"
+#include "tools/fsck/repair.h"
 #include "unit/device/scsi/filesystem_fixture.h"
 
 namespace diskbound::scsi {
@@ -194,8 +195,7 @@ TEST_F(ScsiFilesystemTest, DeferredErrorsAreCountedInStatusAndMetrics) {
     ++error_count;
     return Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}};
   };
-  ASSERT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
-  world.RunFor(2s);
+  world.RunFor(4s);
   Initiator& tool = Open(1);
   const AdminVolume volume = {tool.process, tool.device, node.filesystem.GetSuperblock()};
   StatusMonitor monitor(volume);
@@ -205,18 +205,58 @@ TEST_F(ScsiFilesystemTest, DeferredErrorsAreCountedInStatusAndMetrics) {
 }
 
 // Bug 1509. The lost write may have been a bitmap's, whose blocks would then be allocated again.
-TEST_F(ScsiFilesystemTest, OpenBugChangesContinueAfterADeferredError) {
-  ScsiNode& node = MountNode(1);
-  bool is_reported = false;
-  node.initiator.host.paths[0].intercept = [&](const Request& request) -> std::optional<Response> {
-    if (!IsTransfer(request) || std::exchange(is_reported, true)) {
-      return std::nullopt;
-    }
-    return Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}};
+class ScsiDeferredErrorTest : public ScsiFilesystemTest {
+ protected:
+  void ReportLostWrite() {
+    node_.initiator.host.paths[0].intercept = [this](const Request& request) {
+      return IsTransfer(request) && !std::exchange(is_reported_, true)
+                 ? std::optional(Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}})
+                 : std::nullopt;
+    };
+    world.RunFor(3s);
+    ASSERT_TRUE(is_reported_);
+  }
+
+  ScsiNode& node_ = MountNode(1);
+  ScsiNode& peer_ = MountNode(1);
+  bool is_reported_ = false;
+};
+
+TEST_F(ScsiDeferredErrorTest, AllNodesRefuseChangesUntilARepair) {
+  ASSERT_THAT(node_.initiator.Run(node_.PublishFile("old")), Succeeds());
+  ReportLostWrite();
+  const auto expect_refusal_and_unmount = [](ScsiNode& node) {
+    EXPECT_THAT(node.initiator.Run(node.PublishFile("new")), FailsWithCode(EROFS));
+    EXPECT_THAT(node.initiator.Run(node.VerifyFile("old")), Succeeds());
+    EXPECT_THAT(node.initiator.Run(node.filesystem.Unmount()), Succeeds());
   };
-  world.RunFor(2s);
-  ASSERT_TRUE(is_reported);
-  EXPECT_THAT(node.initiator.Run(node.PublishFile("tile")), Succeeds());
+  expect_refusal_and_unmount(node_);
+  expect_refusal_and_unmount(peer_);
+  // The first of these takes the slot that has the report.
+  expect_refusal_and_unmount(MountNode(1));
+  expect_refusal_and_unmount(MountNode(1));
+  Initiator& tool = Open(1);
+  const Result<RepairReport> report =
+      tool.Run(RepairVolume(tool.process, tool.device, {}, /*were_hosts_reset=*/false));
+  ASSERT_THAT(report, Succeeds());
+  EXPECT_THAT(report->before.problems,
+              testing::ElementsAre(testing::Field(&Problem::type, ProblemType::kLostWrite)));
+  ScsiNode& repaired = MountNode(1);
+  EXPECT_THAT(repaired.initiator.Run(repaired.PublishFile("new")), Succeeds());
+}
+
+TEST_F(ScsiDeferredErrorTest, OpenFileGetsNoBlockFromTheBitmaps) {
+  const FileHandle handle = peer_.initiator.Run(peer_.WriteTemporaryFile("file")).value();
+  ReportLostWrite();
+  const Bytes data(1 << 20, 1);
+  Status status;
+  for (uint64_t index = 1; status && index < 300; ++index) {
+    status = peer_.initiator.Run(peer_.filesystem.Write({}, handle, index * data.size(), data))
+                 .map([](const auto&...) {});
+  }
+  EXPECT_THAT(status, FailsWithCode(EROFS));
+  EXPECT_THAT(peer_.initiator.Run(peer_.filesystem.Sync(handle)), Succeeds());
+  EXPECT_THAT(node_.initiator.Run(node_.VerifyFile("file.tmp")), Succeeds());
 }
 
 TEST_F(ScsiFilesystemTest, AddedDesignatorStopsNoPath) {

@@ -9,7 +9,14 @@ import time
 
 from bug_116_syncfs_without_effect import call_syncfs
 from bug_2755_syncfs_ignores_sigkill import KERNEL_VERSION
-from harness import expect_equal, expect_true, get_outcome, read_file, register_case, wait_until
+from harness import (
+    expect_equal,
+    expect_true,
+    get_outcome,
+    read_file,
+    register_case,
+    wait_until,
+)
 from system_calls import libc
 
 

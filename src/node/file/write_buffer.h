@@ -111,6 +111,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
 
   Task<Status> CommitAfterWrites(BlockRange removed, const CommitOptions& options);
   Task<Status> CommitWithPipelinedWrite(BlockRange removed, const CommitOptions& options);
+  // Caches the last of `written`, if the next append would read it. `chunk` has its contents.
+  void CacheLastExtent(const ExtentList& written, const Chunk& chunk);
   // Makes `added` part of the file, if the result of `wait_for_data` is a success.
   Task<Status> CommitExtents(ExtentList added, BlockRange removed, const CommitOptions& options,
                              absl::FunctionRef<Task<Status>()> wait_for_data);
@@ -139,6 +141,8 @@ class WriteBuffer : public std::enable_shared_from_this<WriteBuffer> {
   Reservation tree_reservation_;
   // Null unless GetCommittedExtents has been called since the contents last changed.
   std::shared_ptr<std::optional<ExtentList>> committed_extents_;
+  // What CacheLastExtent has last cached.
+  std::optional<Extent> cached_extent_;
   // Set during WriteStaged.
   StagingInode* staging_ = nullptr;
 };

@@ -51,6 +51,8 @@ Task<Status> WriteBuffer::WriteStaged(uint64_t offset, std::span<const uint8_t> 
 // Fails with kUnknownOutcome if the data has gone to other blocks than the transaction named.
 Task<Status> WriteBuffer::CommitWithPipelinedWrite(BlockRange removed,
                                                    const CommitOptions& options) {
+  // Most files are written once.
+  const bool is_append = inode_.GetValue().size > 0 && size_ > inode_.GetValue().size;
   ChunkMap chunks = std::exchange(chunks_, {});
   Reservation reservation(session_.GetAllocator());
   ExtentList written;
@@ -80,8 +82,23 @@ Task<Status> WriteBuffer::CommitWithPipelinedWrite(BlockRange removed,
     CountBranch("file.pipelined_commit_failed");
     const Status write_status = co_await writer.WriteAll();
     sealed_chunks_->AddWritten(std::move(chunks), std::move(written), write_status);
+  } else if (is_append) {
+    CacheLastExtent(written, *chunks.rbegin()->second);
   }
   co_return status;
+}
+
+void WriteBuffer::CacheLastExtent(const ExtentList& written, const Chunk& chunk) {
+  DataReader& reader = inode_.GetReader();
+  if (const std::optional<Extent> previous = std::exchange(cached_extent_, std::nullopt)) {
+    reader.GetCache().RecordConsumption(*previous);
+  }
+  const Extent& extent = *std::ranges::max_element(written, {}, &Extent::file_block);
+  if ((extent.file_block + extent.block_count) * kBlockSize > size_) {
+    chunk.CopyTo(extent.file_block % kMaxExtentBlockCount * kBlockSize,
+                 {reader.CacheExtent(extent).get(), extent.block_count * kBlockSize});
+    cached_extent_ = extent;
+  }
 }
 
 Task<Status> WriteBuffer::CommitAfterWrites(BlockRange removed, const CommitOptions& options) {

@@ -26,8 +26,30 @@ std::optional<Bytes> RebaseFree(uint64_t index, const BlockMask& mask,
   return EncodeBody(Group{group->allocated & ~mask});
 }
 
+// Adds the cached record of the group `index` to `transaction` and returns its value, if one of
+// this node's last transactions has written it and `mask` is allocated. A peer's change since then
+// causes a conflict.
+std::optional<Group> AddOwnGroupRecord(TransactionRunner& runner, Transaction& transaction,
+                                       uint64_t index, const BlockMask& mask) {
+  // Nodes that take turns at a file free blocks in each other's groups.
+  constexpr uint64_t kMaxLaterTransactionCount = 2;
+  const JournalWriter& journal = runner.GetJournal();
+  const RecordVersionPointer cached =
+      runner.GetReader().FindCachedRecord(runner.GetSuperblock().GetGroupAddress(index));
+  if (!cached || !transaction.AllowsCachedRecords() ||
+      cached->stamp.incarnation != journal.GetIncarnation() ||
+      cached->stamp.sequence + kMaxLaterTransactionCount < journal.GetLastSequence()) {
+    return std::nullopt;
+  }
+  const std::optional<Group> group = DecodeBody<Group>(cached->body);
+  if (!group || (group->allocated & mask) != mask) {
+    return std::nullopt;
+  }
+  return DecodeBody<Group>(transaction.Add(cached, /*is_cached=*/true)->body);
+}
+
 Task<Status> FreeInRegion(TransactionRunner& runner, Transaction& transaction, uint64_t region,
-                          GroupMasks masks) {
+                          GroupMasks masks, bool allows_cached) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   std::vector<uint64_t> whole_groups;
   for (const auto& [index, mask] : masks) {
@@ -41,8 +63,8 @@ Task<Status> FreeInRegion(TransactionRunner& runner, Transaction& transaction, u
   bool may_be_marked_full = false;
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(masks, 64, [&](auto& pair) -> Task<Status> {
     const auto& [index, mask] = pair;
-    CO_ASSIGN_OR_RETURN(const Group previous,
-                        co_await FreeInGroupRecord(runner, transaction, index, mask));
+    CO_ASSIGN_OR_RETURN(const Group previous, co_await FreeInGroupRecord(runner, transaction, index,
+                                                                         mask, allows_cached));
     may_be_marked_full |= GetAvailableCount(index, previous) == 0;
     // Refills look in the maps first, and would rather extend the preferred regions.
     if (previous.allocated == mask && IsMappedGroup(superblock, index)) {
@@ -101,14 +123,19 @@ Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count
 }
 
 Task<Result<Group>> FreeInGroupRecord(TransactionRunner& runner, Transaction& transaction,
-                                      uint64_t index, BlockMask mask) {
+                                      uint64_t index, BlockMask mask, bool allows_cached) {
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   const RecordAddress address = superblock.GetGroupAddress(index);
   // A mask from a pool record has not passed AddBlocks.
   if (mask._Find_first() < superblock.GetGroupRecordBlockCount(index)) {
     co_return ReportDamage(address.sector, "a block of group records has another owner");
   }
-  CO_ASSIGN_OR_RETURN(const Group group, co_await LoadOrCreateGroup(runner, transaction, index));
+  std::optional<Group> known =
+      allows_cached ? AddOwnGroupRecord(runner, transaction, index, mask) : std::nullopt;
+  if (!known) {
+    CO_ASSIGN_OR_RETURN(known, co_await LoadOrCreateGroup(runner, transaction, index));
+  }
+  const Group& group = *known;
   if ((group.allocated & mask) != mask) {
     // Not logged here: a transaction that raced with another one gets here too, and is retried.
     co_return MakeError(ErrorKind::kCorruption, "sector {} shows a block in use as free",
@@ -119,13 +146,14 @@ Task<Result<Group>> FreeInGroupRecord(TransactionRunner& runner, Transaction& tr
   co_return group;
 }
 
-Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks) {
+Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks,
+                        bool allows_cached) {
   std::map<uint64_t, GroupMasks> masks_by_region;
   for (const auto& [group, mask] : masks) {
     masks_by_region[group / runner.GetVolume().GetSuperblock().groups_per_region][group] = mask;
   }
   co_return co_await ForEachConcurrently(masks_by_region, 64, [&](auto& pair) {
-    return FreeInRegion(runner, transaction, pair.first, std::move(pair.second));
+    return FreeInRegion(runner, transaction, pair.first, std::move(pair.second), allows_cached);
   });
 }
 
@@ -233,7 +261,8 @@ Task<bool> IsRegionDamaged(TransactionRunner& runner, uint64_t region) {
 Task<Status> FreeUsedBlock(TransactionRunner& runner, Transaction& transaction, BlockNumber block) {
   GroupMasks masks;
   CO_RETURN_IF_ERROR(AddBlocks(runner.GetSuperblock(), block, 1, masks));
-  co_return co_await FreeUsedBlocks(runner, transaction, std::move(masks));
+  --transaction.GetAllocationLog().usage.block_count;
+  co_return co_await FreeBlocks(runner, transaction, std::move(masks), /*allows_cached=*/true);
 }
 
 }  // namespace diskbound

@@ -16,13 +16,15 @@ Status AddBlocks(const Superblock& superblock, BlockNumber block, uint64_t count
                  GroupMasks& masks);
 
 // Marks the blocks as free when `transaction` commits. The same transaction must remove them from
-// their owner. Fails with EIO if one is free already.
-Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks);
+// their owner. Fails with EIO if one is free already. With `allows_cached`, it does not read a
+// group record that this node has changed last.
+Task<Status> FreeBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks,
+                        bool allows_cached = false);
 
 // The step of FreeBlocks that changes the record of the group at `index`. Returns its previous
 // value.
 Task<Result<Group>> FreeInGroupRecord(TransactionRunner& runner, Transaction& transaction,
-                                      uint64_t index, BlockMask mask);
+                                      uint64_t index, BlockMask mask, bool allows_cached = false);
 
 // Like FreeBlocks, for blocks that an inode owned.
 Task<Status> FreeUsedBlocks(TransactionRunner& runner, Transaction& transaction, GroupMasks masks);

@@ -60,6 +60,16 @@ Task<Result<std::optional<NodeLock>>> FindPeerConflict(Session& session, Transac
   }
 }
 
+// Whether the cached inode has no locks, and this node has made its last known change.
+bool HasOwnEmptyList(Session& session, InodeId id) {
+  const RecordVersionPointer cached = session.GetReader().FindCachedRecord(id.GetAddress());
+  if (!cached || cached->stamp.incarnation != session.GetIncarnation()) {
+    return false;
+  }
+  const std::optional<Inode> inode = DecodeBody<Inode>(cached->body);
+  return inode && inode->file_locks.block == kNoBlock;
+}
+
 bool HasClosingMark(const LockList& list, const NodeLock& lock) {
   return std::ranges::count(list.entries, NodeLock{lock.holder, MakeClosingMark(lock.range.kind)}) >
          0;
@@ -236,7 +246,12 @@ Task<Status> AdvisoryLocks::SetUnderMutex(const StatePointer& state, const FileL
   if (state->session.IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }
-  state->file->has_stale_pages |= extends_node_locks;
+  if (File& file = *state->file; extends_node_locks) {
+    // No peer has changed a file whose write lock this node has held since its previous grant.
+    const auto lock_count = file.buffer ? std::optional(file.lock_count) : std::nullopt;
+    file.has_stale_pages |=
+        std::exchange(file.granted_lock_count, lock_count) != lock_count || !lock_count;
+  }
   if (const CallContext& call = co_await GetCallContext(); call.IsCancelled()) {
     // The caller has got an error. The table keeps only what both versions of the list cover.
     CountBranch("advisory_lock.late_grant_withdrawn");
@@ -268,6 +283,10 @@ Task<Status> AdvisoryLocks::Set(Session& session, HandlePointer handle, const Fi
     CallContext context;
     context.is_foreground = true;
     co_await AcquireDelegation(state, request.handle, LockMode::kExclusive).WithContext(context);
+  }
+  // A request that `prefers_delegation` has waited for peers, which have changed the inode.
+  if (!prefers_delegation && !state->unshared_list && HasOwnEmptyList(session, id)) {
+    state->unshared_list.emplace();
   }
   Status status;
   Backoff recall_backoff(session.GetVolume(), /*max_factor=*/1);

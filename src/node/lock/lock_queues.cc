@@ -194,6 +194,9 @@ Task<> LockQueues::RunQueue(ClaimKey key) {
       entry.has_ended = true;
       // After a failure, the successor recalls the delegation.
       std::ignore = co_await locks_.ReturnDelegation(entry.id);
+      if (claims_.HasPeerClaim(key) && locks_.ListLocalLocks(entry.id).empty()) {
+        co_await on_handover_(entry.id);
+      }
     }
   }
   queues_.erase(key);

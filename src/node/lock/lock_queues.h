@@ -26,8 +26,11 @@ class LockQueues {
   // Tries the request once, with the argument as that of AdvisoryLocks::Set.
   using Attempt = absl::FunctionRef<Task<Status>(bool prefers_delegation)>;
 
-  LockQueues(Volume& volume, ClaimTable& claims, AdvisoryLocks& locks)
-      : volume_(volume), claims_(claims), locks_(locks) {}
+  // Precedes the handover of the lock of a file to a peer.
+  using HandoverHandler = std::function<Task<>(InodeId)>;
+
+  LockQueues(Volume& volume, ClaimTable& claims, AdvisoryLocks& locks, HandoverHandler on_handover)
+      : volume_(volume), claims_(claims), locks_(locks), on_handover_(std::move(on_handover)) {}
 
   // Returns the result of the last call of `attempt`, or the error of `wait.check_interruption`.
   Task<Status> RunRequest(HandlePointer handle, const FileLock& request, const LockWait& wait,
@@ -73,6 +76,7 @@ class LockQueues {
   Volume& volume_;
   ClaimTable& claims_;
   AdvisoryLocks& locks_;
+  const HandoverHandler on_handover_;
   std::map<ClaimKey, std::deque<EntryPointer>> queues_;
 };
 

@@ -65,6 +65,7 @@ class KernelSimulation {
                                         random_.ChooseValue<Duration>({20us, 1ms, 10ms}))
                            .first->second;
       client.kernel->GetCache().SetSizeSuspension(client.node_index % 2 == 0);
+      client.kernel->SetPreparesShrinks(client.node_index != 1);
     }
     return {};
   }

@@ -184,6 +184,11 @@ Task<Status> SimulatedKernel::PunchHole(Descriptor descriptor, ByteRange range) 
 Task<Status> SimulatedKernel::SetAttributes(SimulatedInode& file, AttributeChanges changes) {
   const Thread thread(*this);
   co_await file.Lock(thread.id);
+  if (changes.size && prepares_shrinks_) {
+    co_await mount_.QueueRequest();
+    co_await cache_.PrepareShrink(file.inode, *changes.size);
+    co_await mount_.Preempt(file.reply_delay);
+  }
   if (changes.size) {
     file.is_writeback_suspended = true;
     co_await mount_.BlockUntil(thread.id, [&] { return file.running_writeback_count == 0; });

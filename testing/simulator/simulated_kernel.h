@@ -23,6 +23,8 @@ class SimulatedKernel final : public Kernel {
 
   // Sets the result of MayWithholdRequests. The model itself has no limit of requests.
   void SetWithholdsRequests(bool withholds_requests) { withholds_requests_ = withholds_requests; }
+  // Whether the front end can read a truncation's size from its caller, before the SETATTR.
+  void SetPreparesShrinks(bool prepares_shrinks) { prepares_shrinks_ = prepares_shrinks; }
 
   KernelCache& GetCache() { return cache_; }
 
@@ -86,6 +88,7 @@ class SimulatedKernel final : public Kernel {
   SimulatedInode* current_inode_ = nullptr;
   pid_t last_thread_id_ = 0;
   bool withholds_requests_ = false;
+  bool prepares_shrinks_ = false;
 };
 
 }  // namespace diskbound

@@ -14,9 +14,7 @@ from system_calls import Mapping
 OLD_SIZE, NEW_SIZE = 40_000, 5_000
 
 
-@register_case(
-    wrong_result=rf"FIONREAD after the truncation: {OLD_SIZE},", is_intermittent=True
-)
+@register_case()
 def check_peer_has_new_size(cluster):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{node}/file", bytes(OLD_SIZE))

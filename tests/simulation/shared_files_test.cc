@@ -1,6 +1,7 @@
 // The cost of files that many nodes have open, in virtual time. A round trip takes about 1 ms.
 #include "support/contention_fixture.h"
 #include "support/key_fixture.h"
+#include "testing/simulator/simulated_kernel.h"
 
 namespace diskbound {
 namespace {
@@ -110,8 +111,36 @@ TEST_F(SharedFilesTest, CounterThroughOpenDescriptors) {
       return IncrementAndUnlock(node, handle);
     });
   }
-  // Without a read lease, each lock and each unlock is a commit (bug 2431).
-  EXPECT_GT(MeasureRate(3s), 65);
+  cluster->GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan&) {
+    fmt::print("{:.2f} n{} k{} s{} len{} c{}\n", GetWorld().Now() / 1.0ms,
+               *std::optional(cluster->GetNodeIndex(*command.process)), int(command.kind),
+               command.sector, command.data.size(), increment_count_);
+  };
+  EXPECT_GT(MeasureRate(3s), 120);
+}
+
+TEST_F(SharedFilesTest, GrantRefreshesUnlessTheWriteLockWasKept) {
+  ASSERT_NO_FATAL_FAILURE(StartKernels(2, 0));
+  const std::array handles = {OpenFile(0, O_WRONLY), OpenFile(1, O_WRONLY)};
+  const auto write_record = [&](size_t index) {
+    ASSERT_OK(RunTask(index, GetFilesystem(index).Write(caller, handles[index], 0, record)));
+  };
+  const auto needs_refresh = [&] {
+    for (const LockMode mode : {LockMode::kExclusive, LockMode::kUnlocked}) {
+      const FileLock lock = {{LockKind::kFlock, mode}, handles[0], handles[0]};
+      CHECK(RunTask(0, GetFilesystem(0).SetLock(lock)));
+    }
+    return GetFilesystem(0).TakeStalePages(handles[0]);
+  };
+  write_record(0);
+  EXPECT_TRUE(needs_refresh());
+  EXPECT_FALSE(needs_refresh());
+  write_record(1);
+  write_record(0);
+  EXPECT_TRUE(needs_refresh());
+  write_record(1);
+  EXPECT_TRUE(needs_refresh());
+  EXPECT_TRUE(needs_refresh());
 }
 
 // Bug 1522: every waiter has the file open.
@@ -199,6 +228,118 @@ TEST_F(SharedFilesTest, VerySlowAppenderIsNotOvertaken) {
   MeasureRate(80s);
   ASSERT_GT(loops[0].success_count, 4);
   EXPECT_LT(total_write_times[0] / kLatency / loops[0].success_count, 20);
+}
+
+// Bugs 1521 and 1523. Node 0 appends, and the other nodes have the file open for reading.
+class FollowedFileTest : public SharedFilesTest {
+ protected:
+  static constexpr size_t kRecordCount = 300;
+
+  ~FollowedFileTest() override {
+    for (size_t index = 0; index < hooks_.size(); ++index) {
+      cluster->CrashNode(index);
+    }
+    // The kernels' tasks have ended, and the base class has no node left to stop.
+    hooks_.clear();
+  }
+
+  void AddFollower(size_t index) {
+    SimulatedKernel& kernel = kernels_.emplace_back(GetRuntime(index), GetFilesystem(index),
+                                                    EntryName{root, "file"}, 20us);
+    followers_.push_back(RunTask(index, kernel.Open(O_RDONLY)).value());
+  }
+  // The last node stays idle.
+  void StartFollowers(size_t follower_count) {
+    ASSERT_NO_FATAL_FAILURE(StartKernels(follower_count + 2, 0));
+    for (size_t index = 1; index <= follower_count; ++index) {
+      AddFollower(index);
+    }
+    writer_ = OpenFile(0, O_WRONLY | O_APPEND);
+    cluster->GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan&) {
+      follower_command_count_ += cluster->GetNodeIndex(*command.process) != 0 ? 1 : 0;
+    };
+  }
+  // Returns the time in Write.
+  Duration AppendRecords(size_t record_count, size_t record_size) {
+    const Bytes data(record_size, 'x');
+    Duration write_time{};
+    for (size_t index = 0; index < record_count; ++index) {
+      GetWorld().RunFor(50us);
+      const Instant start_time = GetWorld().Now();
+      CHECK(RunTask(0, GetFilesystem(0).Write(caller, writer_, std::nullopt, data)));
+      write_time += GetWorld().Now() - start_time;
+      size_ += record_size;
+      for (const SimulatedKernel::Descriptor& follower : followers_) {
+        EXPECT_EQ(follower.file->size, size_);
+      }
+    }
+    return write_time;
+  }
+  // Returns the mean number of round trips per write, and counts the followers' commands.
+  double MeasureRoundTrips(size_t record_size) {
+    AppendRecords(10, record_size);
+    follower_command_count_ = 0;
+    const double round_trip_count = AppendRecords(kRecordCount, record_size) / 1.0ms / kRecordCount;
+    RecordProperty("round_trips", fmt::format("{:.2f}", round_trip_count));
+    return round_trip_count;
+  }
+
+  std::deque<SimulatedKernel> kernels_;
+  std::vector<SimulatedKernel::Descriptor> followers_;
+  FileHandle writer_ = 0;
+  uint64_t size_ = 0;
+  size_t follower_command_count_ = 0;
+};
+
+TEST_F(FollowedFileTest, AppendTakesFourRoundTrips) {
+  ASSERT_NO_FATAL_FAILURE(StartFollowers(1));
+  EXPECT_LT(MeasureRoundTrips(100), 4.5);
+  EXPECT_LT(follower_command_count_, 4 * kRecordCount);
+  // Each of these splits the last extent.
+  EXPECT_LT(MeasureRoundTrips(10'000), 4.8);
+}
+
+TEST_F(FollowedFileTest, ManyFollowersAddLittle) {
+  constexpr size_t kFollowerCount = 15;
+  ASSERT_NO_FATAL_FAILURE(StartFollowers(kFollowerCount));
+  EXPECT_LT(MeasureRoundTrips(100), 6);
+  EXPECT_LT(follower_command_count_, 6 * kRecordCount * kFollowerCount);
+}
+
+TEST_F(FollowedFileTest, AppendWaitsForALaterFollower) {
+  ASSERT_NO_FATAL_FAILURE(StartFollowers(1));
+  AppendRecords(10, 100);
+  AddFollower(2);
+  cluster->GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan& plan) {
+    plan.reply_delay += cluster->GetNodeIndex(*command.process) == 2 ? 5ms : 0ms;
+  };
+  AppendRecords(20, 100);
+}
+
+TEST_F(FollowedFileTest, IdleFollowerStopsPolling) {
+  ASSERT_NO_FATAL_FAILURE(StartFollowers(1));
+  AppendRecords(10, 100);
+  GetWorld().RunFor(200ms);
+  for (const size_t max_command_count : {500, 100}) {
+    follower_command_count_ = 0;
+    GetWorld().RunFor(5s);
+    EXPECT_LT(follower_command_count_, max_command_count);
+  }
+}
+
+TEST_F(FollowedFileTest, ReaderAtTheEndCausesNoHandover) {
+  ASSERT_NO_FATAL_FAILURE(StartFollowers(1));
+  uint64_t offset = 0;
+  Bytes buffer(8192);
+  StartLoop(1, [&](Filesystem&, auto) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const size_t size,
+                        co_await kernels_[0].Read(followers_[0], offset, buffer));
+    offset += size;
+    co_return Status();
+  });
+  EXPECT_LT(MeasureRoundTrips(100), 4.5);
+  StopLoopsAfter(100ms);
+  EXPECT_EQ(offset, size_);
 }
 
 }  // namespace

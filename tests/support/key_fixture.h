@@ -21,6 +21,10 @@ class RecordingHooks final : public CacheHooks {
     sizes[id] = attributes.size;
     co_return Status();
   }
+  Task<bool> TryRaiseSize(InodeId /*id*/, SizeWaiter wait_for_size) override {
+    co_await wait_for_size();
+    co_return false;
+  }
   bool HasCachedSize(InodeId /*id*/, uint64_t /*size*/) override { return true; }
   Task<> BeginRelease(InodeId /*id*/, bool needs_barrier) override {
     events.emplace_back(needs_barrier ? "barrier" : "begin");

@@ -57,6 +57,7 @@ ByteRange CachedFile::AlignToPages(ByteRange range) const {
 }
 
 void CachedFile::OutdateReads(const RangeRequest* excluded_read) {
+  ++outdate_count;
   for (internal::List<RangeRequest>* const reads : {&page_reads, &size_reads}) {
     for (RangeRequest& read : *reads) {
       if (&read != excluded_read) {

@@ -196,6 +196,8 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   // Held during an update of the kernel's size.
   Semaphore size_mutex{runtime, 1};
   internal::List<RangeRequest> size_reads;
+  // The number of calls of OutdateReads.
+  uint64_t outdate_count = 0;
   // The highest end offset of the writes that have ended since an update last read the size.
   uint64_t written_size = 0;
   // The sizes of the replies since an update last started a call.

@@ -65,6 +65,17 @@ Task<> RaiseSizeAfterShrink(CachedFile& file, uint64_t end_offset) {
   }
 }
 
+// Keeps `request` in `file->changes` until the truncation has started, which the kernel may refuse.
+Task<> DeferPageReadsUntilTruncation(std::shared_ptr<CachedFile> file,
+                                     std::unique_ptr<RangeRequest> request) {
+  const Instant deadline = file->runtime.Now() + std::chrono::milliseconds(200);
+  while (file->running_truncation_count == 0 && file->runtime.Now() < deadline) {
+    co_await file->changed.WaitFor(kKernelPollInterval * 10);
+  }
+  request.reset();
+  file->changed.NotifyAll();
+}
+
 }  // namespace
 
 Task<Status> KernelCache::RunWrite(KernelWrite write, Operation<void> change) {
@@ -251,6 +262,28 @@ Task<Status> KernelCache::WriteBackPagesWithTimeout(InodeId id, InodeLock inode_
       [&](pid_t& /*thread_id*/) { return WriteBackPages(id, inode_lock); });
   CO_RETURN_IF_ERROR(co_await deadline.WaitForCall(*files.front(), *call));
   co_return call->status;
+}
+
+bool KernelCache::HasWritablePages(KernelInode inode) const {
+  const FilePointer file = FindFile(inode);
+  return file && file->has_writable_pages && !file->is_retired;
+}
+
+Task<> KernelCache::PrepareShrink(KernelInode inode, uint64_t size) {
+  if (!HasWritablePages(inode)) {
+    co_return;
+  }
+  const FilePointer file = FindFile(inode);
+  const Result<Attributes> attributes = co_await file->peek_attributes();
+  if (!attributes || size >= attributes->size) {
+    co_return;
+  }
+  RecordInodeLock(inode);
+  auto request = std::make_unique<RangeRequest>();
+  file->changes.push_back(*request);
+  // After a failure, peers lower their sizes once the truncation has returned.
+  std::ignore = co_await WriteBackPagesWithTimeout(inode.id, InodeLock::kHeld);
+  runtime_.Spawn(DeferPageReadsUntilTruncation(file, std::move(request)));
 }
 
 Task<Status> KernelCache::FlushStores(InodeId id) {

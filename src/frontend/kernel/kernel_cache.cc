@@ -6,6 +6,7 @@
 
 #include "frontend/kernel/page_drop.h"
 #include "frontend/kernel/size_update.h"
+#include "frontend/kernel/suspended_size.h"
 #include "frontend/kernel/write_barrier.h"
 
 namespace diskbound {
@@ -168,6 +169,28 @@ Task<Status> KernelCache::SetSize(InodeId id, AttributeReader read_attributes) {
     }
   }
   co_return Status();
+}
+
+Task<bool> KernelCache::TryRaiseSize(InodeId id, SizeWaiter wait_for_size) {
+  const FileList files = FindFiles(id);
+  const uint64_t outdate_count = files.empty() ? 0 : files.front()->outdate_count;
+  const std::optional<uint64_t> size = co_await wait_for_size();
+  if (!size || files.size() != 1 || (suspends_sizes_ && MaySuspendSize(*files.front()))) {
+    co_return false;
+  }
+  CachedFile& file = *files.front();
+  GetLastPushNumber(id) = ++push_count_;
+  const Semaphore::Permit permit = co_await file.size_mutex.Acquire();
+  // After a push or a shrink, `size` may predate a truncation.
+  if (file.outdate_count != outdate_count || *size < file.bounds->max_size ||
+      FindFiles(id) != files) {
+    co_return false;
+  }
+  file.OutdateReads();
+  const auto get_attributes = [&]() -> Task<Result<Attributes>> {
+    co_return Attributes{.size = *size};
+  };
+  co_return (co_await UpdateKernelSize(file, get_attributes, {})).has_value();
 }
 
 bool KernelCache::HasCachedSize(InodeId id, uint64_t size) {

@@ -78,6 +78,11 @@ class KernelCache final : public CacheHooks {
   Task<> RaiseSizeAfterRead(KernelInode inode, uint64_t end_offset);
   // Follows each granted advisory lock. Like GetAttributes, unless the node had the lock already.
   Task<Status> RefreshLockedFile(FileHandle handle);
+  // Whether PrepareShrink has any effect.
+  [[nodiscard]] bool HasWritablePages(KernelInode inode) const;
+  // For the last request before a truncation to `size`, which holds the inode lock. The truncation
+  // suspends writeback, so writable pages would keep the write lock that peers need for a shrink.
+  Task<> PrepareShrink(KernelInode inode, uint64_t size);
   // Runs `change`, a request that holds the inode lock and whose reply sets the kernel's size
   // unconditionally: Filesystem::SetAttributes or Filesystem::Link.
   Task<Result<Attributes>> RunAttributeChange(KernelInode inode, pid_t thread_id,
@@ -163,6 +168,7 @@ class KernelCache final : public CacheHooks {
   Task<Status> SetSize(InodeId id, AttributeReader read_attributes) override;
   Task<Status> SetSizeOrSuspendKey(InodeId id, AttributeReader read_attributes,
                                    SizeKeySuspension suspension) override;
+  Task<bool> TryRaiseSize(InodeId id, SizeWaiter wait_for_size) override;
   bool HasCachedSize(InodeId id, uint64_t size) override;
   Task<> BeginRelease(InodeId id, bool needs_barrier) override;
   void EndRelease(InodeId id) override;

@@ -33,6 +33,8 @@ class CacheHooks {
  public:
   // Returns the file's current attributes without waiting for a peer or for the file's mutex.
   using AttributeReader = std::function<Task<Result<Attributes>>()>;
+  // Returns a size that the file has had during the call, or nothing.
+  using SizeWaiter = std::function<Task<std::optional<uint64_t>>()>;
 
   virtual ~CacheHooks() = default;
 
@@ -50,6 +52,9 @@ class CacheHooks {
                                            SizeKeySuspension /*suspension*/) {
     return SetSize(id, std::move(read_attributes));
   }
+  // Like SetSize for a growth, without a read of its own. Calls `wait_for_size` once, which may
+  // take long, and delays no other update meanwhile. Returns false if SetSize must follow.
+  virtual Task<bool> TryRaiseSize(InodeId id, SizeWaiter wait_for_size) = 0;
   // Whether the kernel is known to have `size`, wherever it uses a cached size of the file.
   virtual bool HasCachedSize(InodeId id, uint64_t size) = 0;
 

@@ -210,10 +210,18 @@ Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {
 }  // namespace
 
 Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key,
-                                                  std::optional<KeyKind> other_kind) {
+                                                  std::optional<KeyKind> other_kind,
+                                                  SlotRange slots) {
   const Key other_key = {key.inode, other_kind.value_or(key.kind)};
   std::vector<PeerHolder> holders;
   std::vector<KeyRowRun> runs = session.GetVolume().GetSuperblock().GetKeyRowRuns(key.GetRow());
+  for (KeyRowRun& run : runs) {
+    const uint32_t first = run.first_slot.GetValue();
+    const uint32_t begin = std::max(first, slots.begin);
+    const uint32_t end = std::max(begin, std::min(first + run.slot_count, slots.end));
+    run = {run.sector + (begin - first), SlotIndex(begin), end - begin};
+  }
+  std::erase_if(runs, [](const KeyRowRun& run) { return run.slot_count == 0; });
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(runs, runs.size(), [&](KeyRowRun run) {
     return FindHoldersInRun(session, key, other_key, run, holders);
   }));

@@ -10,6 +10,12 @@ namespace diskbound {
 // device's latency.
 inline constexpr int kWaiterPollFactor = 8;
 
+// The slots [begin, end).
+struct SlotRange {
+  uint32_t begin = 0;
+  uint32_t end = UINT32_MAX;
+};
+
 struct PeerHolder {
   SlotIndex slot;
   Incarnation incarnation;
@@ -25,9 +31,10 @@ struct PeerHolder {
 
 // Reads the row of `key`, and returns every live peer that had stored it before the call. A damaged
 // sector matches every key, and so does a row in Slot::unlisted_key_rows. With `other_kind`, the
-// result includes the holders of that key of the same inode.
+// result includes the holders of that key of the same inode. It omits the peers outside `slots`.
 Task<Result<std::vector<PeerHolder>>> FindHolders(Session& session, Key key,
-                                                  std::optional<KeyKind> other_kind = std::nullopt);
+                                                  std::optional<KeyKind> other_kind = std::nullopt,
+                                                  SlotRange slots = {});
 
 // Returns once each of `holders` has run its handler for `key` from start to end during this call,
 // has removed the key, or has been taken over. Fails with kUnavailable after a lease period.

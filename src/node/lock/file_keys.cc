@@ -271,6 +271,20 @@ Task<Status> FileKeys::RefreshCache(Session& session, Key key) {
   co_return HasErrorCode(status, ESTALE) ? Status() : status;
 }
 
+Task<Status> FileKeys::FollowSize(Session& session, File& file,
+                                  CacheHooks::SizeWaiter wait_for_size) {
+  std::optional<uint64_t> size;
+  const auto wait_for_size_without_pages = [&]() -> Task<std::optional<uint64_t>> {
+    size = co_await wait_for_size();
+    co_return file.page_key ? std::nullopt : size;
+  };
+  if (hooks_ != nullptr && co_await hooks_->TryRaiseSize(file.id, wait_for_size_without_pages)) {
+    ++file.refresh_count;
+    co_return Status();
+  }
+  co_return size ? co_await RefreshCache(session, {file.id, KeyKind::kSize}) : Status();
+}
+
 Task<Result<Attributes>> ReadAttributesWithoutMutex(Session& session, std::shared_ptr<File> file) {
   while (!file->buffer) {
     const uint64_t lock_count = file->lock_count;

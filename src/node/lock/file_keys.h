@@ -55,12 +55,12 @@ class FileKeys {
   Task<Status> AcquireFollowerKeys(Session& session, File& file);
   // Takes no file's mutex, whose holder may be waiting for the requester.
   Task<Status> RefreshCache(Session& session, Key key);
+  // See SizeWatches::SizeHandler.
+  Task<Status> FollowSize(Session& session, File& file, CacheHooks::SizeWaiter wait_for_size);
 
   KeyHolder& keys_;
   const OpenFiles& files_;
-  SizeWatches size_watches_{keys_, [this](Session& session, InodeId id) {
-                              return RefreshCache(session, {id, KeyKind::kSize});
-                            }};
+  SizeWatches size_watches_{keys_, std::bind_front(&FileKeys::FollowSize, this)};
   CacheHooks* hooks_ = nullptr;
   // Whether pages have been admitted since DropPagesBeforeTakeover last dropped them.
   bool has_new_pages_ = false;

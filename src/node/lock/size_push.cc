@@ -56,13 +56,18 @@ Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall) {
   const uint32_t seen_size_count = file.seen_size_count;
   const bool is_shrink =
       recall == SizeRecall::kBeforeShrink || file.shrink_change_count > file.pushed_change_count;
+  const bool may_accept_receipts = !is_shrink && MayBeWatched(session.GetVolume(), file);
+  ReceiptWaiter waiter(session, file, seen_size_count);
+  if (may_accept_receipts && change_count != file.pushed_change_count) {
+    waiter.StartPolling();
+  }
   CO_ASSIGN_OR_RETURN(std::vector<PeerHolder> holders,
                       co_await FindHolders(session, key, KeyKind::kFollower));
   const bool omits_followers =
       !is_shrink && recall != SizeRecall::kDurable &&
       std::erase_if(holders, [](const PeerHolder& holder) { return !holder.has_key; }) > 0;
-  const bool accepts_receipts = !is_shrink && MayBeWatched(session.GetVolume(), file) &&
-                                std::ranges::all_of(holders, &PeerHolder::has_key);
+  const bool accepts_receipts =
+      may_accept_receipts && std::ranges::all_of(holders, &PeerHolder::has_key);
   const bool has_holders = !holders.empty();
   const bool includes_own_kernel = recall == SizeRecall::kBeforeOverwrite && file.size_key;
   if (includes_own_kernel) {
@@ -70,9 +75,9 @@ Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall) {
   }
   CallContext& call = co_await GetCallContext();
   call.is_pushing_result = true;
-  const Status status = co_await (
-      accepts_receipts ? RecallUnlessReceived(session, file.id, seen_size_count, std::move(holders))
-                       : RecallHolders(session, key, std::move(holders)));
+  const Status status =
+      co_await (accepts_receipts ? waiter.RecallUnlessReceived(std::move(holders))
+                                 : RecallHolders(session, key, std::move(holders)));
   call.is_pushing_result = false;
   file.size_recall_time =
       status && has_holders ? session.GetVolume().GetRuntime().Now() : Instant();
@@ -92,6 +97,10 @@ Task<Result<bool>> IsSizeCachedByPeer(File& file) {
   if (file.IsUnstored() || AwaitsFirstCommit(inode)) {
     co_return false;
   }
+  // The push of the previous write has found holders. The next one shows whether they have gone.
+  if (file.size_recall_time != Instant() && file.written_lock_count == file.lock_count) {
+    co_return true;
+  }
   if (file.size_holder_epoch != inode.lock_epoch) {
     const Key key = {file.id, KeyKind::kSize};
     CO_ASSIGN_OR_RETURN(const std::vector<PeerHolder> holders, co_await FindHolders(session, key));
@@ -109,6 +118,7 @@ void RecordSizeHolders(File& file, bool has_holders) {
   file.is_size_cached_by_peer = has_holders;
   file.size_holder_epoch = inode.lock_epoch;
   if (!has_holders) {
+    file.size_recall_time = {};
     RecordPushedSize(file, inode.size_change_count, /*includes_own_kernel=*/false);
   }
 }

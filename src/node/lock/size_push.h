@@ -24,7 +24,7 @@ Task<Status> PushSize(Session& session, std::shared_ptr<File> file,
 Task<Status> RecallSizeKey(Session& session, File& file, SizeRecall recall = SizeRecall::kOrdinary);
 
 // Requires the file's mutex and write lock. A peer that opens the file later waits for the next
-// Inode::lock_epoch, so the result holds until the next commit.
+// Inode::lock_epoch, so the result holds until the next commit. It can be true without a holder.
 Task<Result<bool>> IsSizeCachedByPeer(File& file);
 // Sets that result, from a read of the key's row that has followed the intent of the last commit.
 void RecordSizeHolders(File& file, bool has_holders);

@@ -115,14 +115,18 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   // Whether the request of `thread_id` belongs to `call`.
   [[nodiscard]] bool IsRequestOfCall(const KernelCall& call, pid_t thread_id) const;
   // Whether a page read can arrive at any time, so that each shrink needs a pin.
-  [[nodiscard]] bool MayReadPages() const { return readable_handle_count > 0; }
+  [[nodiscard]] bool MayReadPages() const { return !readable_handles.empty(); }
   // Whether a writer may be waiting for a page between its reply and its raise of the kernel's
   // size.
   [[nodiscard]] bool MayGrowthBeBlocked() const {
     return has_unconfirmed_growth && (has_pages || !page_reads.empty());
   }
   [[nodiscard]] bool HasWritableHandle() const {
-    return !read_write_handles.empty() || handle_count > readable_handle_count;
+    return !read_write_handles.empty() || handle_count > readable_handles.size();
+  }
+  // Returns the newest one, or 0 if there is none.
+  [[nodiscard]] FileHandle FindReadableHandle() const {
+    return readable_handles.empty() ? 0 : std::ranges::max(readable_handles);
   }
   // Whether the node may lack the size key, so that only a pinning shrink may lower the size.
   [[nodiscard]] bool MayHaveSuspendedSize() const { return bounds->max_size >= kMinSuspendedSize; }
@@ -133,6 +137,12 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   // handle append.
   [[nodiscard]] bool NeedsAppendBarrier() const {
     return has_appender || (has_pages && HasWritableHandle());
+  }
+  // Ends the pin of `shrink`, whose caller has returned.
+  void EndShrink(const Shrink& shrink) {
+    if (!std::exchange(shrink.call->has_ended, true)) {
+      changed.NotifyAll();
+    }
   }
   // Records a size from or to which the kernel's size may be lowered.
   void RecordShrinkSize(uint64_t size);
@@ -164,7 +174,7 @@ struct CachedFile : std::enable_shared_from_this<CachedFile> {
   // Notified after each event that a coroutine may be waiting for.
   WaitQueue changed{runtime};
   uint32_t handle_count = 0;
-  uint32_t readable_handle_count = 0;
+  absl::InlinedVector<FileHandle, 1> readable_handles;
   // Only a handle with O_RDWR allows a mapping that makes pages dirty. The newest is last.
   absl::InlinedVector<FileHandle, 1> read_write_handles;
   // Since the file was opened, a handle has had O_APPEND or appended. Its position follows the

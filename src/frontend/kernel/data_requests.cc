@@ -215,7 +215,9 @@ void KernelCache::RecordFlush(FileHandle handle, pid_t thread_id) {
   }
   // A pin counts as writable pages, for which a takeover fails the file's handles.
   for (CachedFile::Shrink& shrink : file.shrinks) {
-    shrink.call->has_ended |= shrink.caller && shrink.caller->thread_id == thread_id;
+    if (shrink.caller && shrink.caller->thread_id == thread_id) {
+      file.EndShrink(shrink);
+    }
   }
   TryEndPinWithoutPages(file);
 }

@@ -28,6 +28,12 @@ Task<> ReleaseAfterWriteback(Filesystem& filesystem, std::shared_ptr<CachedFile>
   filesystem.Release(handle);
 }
 
+void EraseHandle(absl::InlinedVector<FileHandle, 1>& handles, FileHandle handle) {
+  const auto* const entry = std::ranges::find(handles, handle);
+  CHECK(entry != handles.end());
+  handles.erase(entry);
+}
+
 }  // namespace
 
 KernelCache::Entry& KernelCache::GetEntry(KernelInode inode) {
@@ -84,7 +90,9 @@ void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handl
   }
   file->has_appender |= (flags & O_APPEND) != 0;
   ++file->handle_count;
-  file->readable_handle_count += (flags & O_ACCMODE) != O_WRONLY ? 1 : 0;
+  if ((flags & O_ACCMODE) != O_WRONLY) {
+    file->readable_handles.push_back(handle);
+  }
   // The open drops the cached pages, and those that follow need the write lock.
   if (is_read_write) {
     if (file->read_write_handles.empty()) {
@@ -97,19 +105,19 @@ void KernelCache::AddHandle(const FilePointer& file, int flags, FileHandle handl
 void KernelCache::ReleaseHandle(FileHandle handle) {
   const auto [file, is_read_write, is_readable] = handles_.at(handle);
   handles_.erase(handle);
-  CHECK(file->handle_count > 0 && (!is_readable || file->readable_handle_count > 0));
+  CHECK(file->handle_count > 0);
   if (file->partial_write_handle == handle) {
     EndPartialWrite(*file);
   }
   if (is_read_write) {
-    const auto* const entry = std::ranges::find(file->read_write_handles, handle);
-    CHECK(entry != file->read_write_handles.end());
-    file->read_write_handles.erase(entry);
+    EraseHandle(file->read_write_handles, handle);
   }
   if (file->read_write_handles.empty()) {
     SetWritablePages(*file, false);
   }
-  file->readable_handle_count -= is_readable ? 1 : 0;
+  if (is_readable) {
+    EraseHandle(file->readable_handles, handle);
+  }
   file->has_pages &= --file->handle_count > 0;
   file->needs_exact_size &= file->handle_count > 0;
   if (file->handle_count == 0 && file->MayHaveSuspendedSize()) {

@@ -226,8 +226,6 @@ class KernelCache final : public CacheHooks {
   Task<Result<ReadResult>> TryReadPages(const PageRead& read);
   Task<Result<ReadResult>> TryReadPinnedPages(const PageRead& read);
   Task<Result<PreparedPages>> PreparePages(const PageRead& read);
-  // Returns 0 if `file` has none.
-  [[nodiscard]] FileHandle FindReadableHandle(const CachedFile& file) const;
   // Gives the kernel the exact size. May wait for peers.
   Task<Status> LowerSizeWithPin(CachedFile& file);
   // Runs LowerSizeWithPin in the background. Until it ends, appends that start after this call
@@ -239,6 +237,8 @@ class KernelCache final : public CacheHooks {
   Task<> RepeatShrinkAfterWrite(FilePointer file);
   // The result must be held from before PreparePages until the pin has started.
   std::shared_ptr<void> BeginPinPreparation(CachedFile& file, bool releases_lock);
+  // Returns a kernel inode of the file `id` that has or prepares a pin, or null.
+  [[nodiscard]] FilePointer FindPinningFile(InodeId id) const;
   // Calls Filesystem::EndPageReads if only pins needed PreparePageRead, and all of them have ended.
   void TryEndPinWithoutPages(CachedFile& file);
   Task<> EndPinWithoutPages(FilePointer file);

@@ -6,16 +6,6 @@
 
 namespace diskbound {
 
-FileHandle KernelCache::FindReadableHandle(const CachedFile& file) const {
-  FileHandle newest_handle = 0;
-  for (const auto& [handle, opened] : handles_) {
-    if (opened.file.get() == &file && opened.is_readable) {
-      newest_handle = std::max(newest_handle, handle);
-    }
-  }
-  return newest_handle;
-}
-
 Task<Status> KernelCache::LowerSizeWithPin(CachedFile& file) {
   // Avoids the page key and the write lock if the size is not too large.
   if (!file.has_pages) {
@@ -29,7 +19,7 @@ Task<Status> KernelCache::LowerSizeWithPin(CachedFile& file) {
   file.size_reads.push_back(request);
   Status status;
   for (;;) {
-    if (const FileHandle handle = FindReadableHandle(file)) {
+    if (const FileHandle handle = file.FindReadableHandle()) {
       const std::shared_ptr<void> preparation = BeginPinPreparation(file, /*releases_lock=*/true);
       status = (co_await RunPageRead({file, handle, 0, 0, request}))
                    .map([](const ReadResult& /*result*/) {});
@@ -138,7 +128,7 @@ Task<std::optional<PreparedPages>> KernelCache::PreparePin(CachedFile& file,
   // A drop marks it, but no change overlaps it.
   RangeRequest request{.range = {0, 0}};
   file.size_reads.push_back(request);
-  while (const FileHandle handle = FindReadableHandle(file)) {
+  while (const FileHandle handle = file.FindReadableHandle()) {
     // The release of the write lock may be waiting for writeback, which a truncation suspends.
     if (file.has_writable_pages) {
       co_return PreparedPages();
@@ -163,28 +153,36 @@ std::shared_ptr<void> KernelCache::BeginPinPreparation(CachedFile& file, bool re
   if (!file.has_pages && !std::exchange(file.has_pin_without_pages, true)) {
     runtime_.Spawn(EndPinWithoutPages(file.shared_from_this()));
   }
-  return {&file, [](CachedFile* prepared_file) { --prepared_file->pin_preparation_count; }};
+  return {&file, [](CachedFile* prepared_file) {
+            --prepared_file->pin_preparation_count;
+            prepared_file->changed.NotifyAll();
+          }};
+}
+
+KernelCache::FilePointer KernelCache::FindPinningFile(InodeId id) const {
+  for (const FilePointer& file : FindFiles(id)) {
+    if (file->pin_preparation_count > 0 || FindPinnedPages(*file) != nullptr) {
+      return file;
+    }
+  }
+  return nullptr;
 }
 
 void KernelCache::TryEndPinWithoutPages(CachedFile& file) {
-  if (!file.has_pin_without_pages) {
-    return;
-  }
-  const FileList files = FindFiles(file.inode.id);
-  if (!file.has_pages && std::ranges::any_of(files, [](const FilePointer& other) {
-        return other->pin_preparation_count > 0 || FindPinnedPages(*other) != nullptr;
-      })) {
+  if (!file.has_pin_without_pages || (!file.has_pages && FindPinningFile(file.inode.id))) {
     return;
   }
   file.has_pin_without_pages = false;
-  if (std::ranges::none_of(files, &CachedFile::has_pages)) {
+  if (std::ranges::none_of(FindFiles(file.inode.id), &CachedFile::has_pages)) {
     filesystem_.EndPageReads(file.inode.id, file.releases_lock_after_pin);
   }
 }
 
 Task<> KernelCache::EndPinWithoutPages(FilePointer file) {
   while (file->has_pin_without_pages) {
-    co_await file->changed.WaitFor(kKernelPollInterval * 20);
+    if (const FilePointer pinning_file = FindPinningFile(file->inode.id)) {
+      co_await pinning_file->changed.Wait();
+    }
     TryEndPinWithoutPages(*file);
   }
 }

@@ -130,6 +130,11 @@ Task<Status> KernelCache::ApplyPushedSize(CachedFile& file,
   // Has no effect on the size. A peer recalls the key before a change to see that calls can run.
   std::ignore = co_await DiscardAttributeReplies(file);
   permit.reset();
+  // No read ends at an expired size. RestoreExpiredSize lowers it, a few files at a time.
+  if (file.has_expired_size && file.bounds->max_size >= file.expired_size && !file.has_pages &&
+      !file.HasWritableHandle()) {
+    co_return Status();
+  }
   if (file.has_excess_size && !file.HasSuspendedSize()) {
     co_await DeferShrink(file);
     // One deadline covers all pushes, since each writer ahead of the pin in the lock queue pushes.
@@ -358,7 +363,7 @@ Task<Result<Attributes>> KernelCache::RunAttributeChange(KernelInode inode, pid_
   // The kernel adopts the size in the reply, even if no pin can be prepared for it.
   ++file->exact_size_request_count;
   const absl::Cleanup end_change = [&] { --file->exact_size_request_count; };
-  if (const FileHandle handle = file->MayHaveSuspendedSize() ? FindReadableHandle(*file) : 0) {
+  if (const FileHandle handle = file->MayHaveSuspendedSize() ? file->FindReadableHandle() : 0) {
     std::ignore = co_await filesystem_.AcquireSizeKey(handle);
   }
   const uint64_t push_number = push_count_;

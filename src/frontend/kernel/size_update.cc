@@ -312,7 +312,9 @@ void PinUntilInodeUnlock(CachedFile& file, pid_t thread_id, PreparedPages pages)
 
 void RecordInodeUnlock(CachedFile& file) {
   for (CachedFile::Shrink& shrink : file.shrinks) {
-    shrink.call->has_ended |= shrink.caller.has_value();
+    if (shrink.caller) {
+      file.EndShrink(shrink);
+    }
   }
   std::erase_if(file.forced_replies, std::mem_fn(&PendingReply::holds_inode_lock));
   file.write_reply = {};
@@ -324,8 +326,9 @@ Task<> WaitForRunnableShrinks(CachedFile& file) {
     co_await WaitUntilEndedOrBlocked(file, *shrink.call);
   }
   for (CachedFile::Shrink& shrink : file.shrinks) {
-    if (!shrink.call->has_ended && shrink.caller) {
-      shrink.call->has_ended = HasCallerReturned(file, *shrink.caller, shrink.active_time);
+    if (!shrink.call->has_ended && shrink.caller &&
+        HasCallerReturned(file, *shrink.caller, shrink.active_time)) {
+      file.EndShrink(shrink);
     }
   }
 }
@@ -368,6 +371,7 @@ void UnpinPages(CachedFile& file) {
   for (CachedFile::Shrink& shrink : file.shrinks) {
     shrink.pinned_pages.reset();
   }
+  file.changed.NotifyAll();
 }
 
 bool HasRunningShrink(const CachedFile& file) {

@@ -102,15 +102,22 @@ Status OpenFiles::CheckProtected(InodeId id) const {
                                                             : MakeError(ESTALE);
 }
 
-std::vector<std::shared_ptr<File>> OpenFiles::ListOpenFiles() const {
+std::vector<std::shared_ptr<File>> OpenFiles::ListOpenFiles(
+    bool (*is_selected)(const File&)) const {
   std::vector<std::shared_ptr<File>> open_files;
   for (const auto& [id, weak_file] : files_) {
-    if (std::shared_ptr<File> file = weak_file.lock(); file->handle_count > 0) {
+    if (std::shared_ptr<File> file = weak_file.lock();
+        file->handle_count > 0 && (is_selected == nullptr || is_selected(*file))) {
       open_files.push_back(std::move(file));
     }
   }
   std::ranges::sort(open_files, {}, &File::id);
   return open_files;
+}
+
+bool OpenFiles::HasOpenFile(bool (*is_selected)(const File&)) const {
+  return std::ranges::any_of(handles_,
+                             [&](const auto& entry) { return is_selected(*entry.second->file); });
 }
 
 std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {

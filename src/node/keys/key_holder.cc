@@ -116,11 +116,21 @@ Task<Status> KeyHolder::ServeRecall(StatePointer state, Key key) {
 Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
   Session& session = state->session;
   const Duration retry_delay = session.GetVolume().GetTiming().key_poll_interval;
+  // The handlers of all keys at once would occupy the event loop, and delay the heartbeats.
+  constexpr size_t kConcurrency = 64;
+  Semaphore& permits =
+      state->restoration_permits.try_emplace(key.kind, session.GetVolume().GetRuntime(), kConcurrency)
+          .first->second;
   CountBranch("keys.restored_after_rejoin");
-  while (sets_[key.GetRow()].HasReference(key)) {
+  for (;;) {
+    Semaphore::Permit permit = co_await permits.Acquire();
+    if (!sets_[key.GetRow()].HasReference(key) || session.IsRevoked()) {
+      break;
+    }
     const Result<KeyReference> reference = co_await Acquire(session, key);
     const bool is_stored = reference && state->rows[key.GetRow()].IsStored(key);
     const Status status = co_await CallHandler(session, key);
+    permit.reset();
     if ((is_stored && status) || !co_await session.GetChannel().Sleep(retry_delay)) {
       break;
     }

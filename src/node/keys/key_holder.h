@@ -53,6 +53,8 @@ class KeyHolder {
     std::deque<KeyRow> rows;
     // For the slot's RequestList, and for the spare one once that exists.
     std::vector<std::shared_ptr<RequestServer>> servers;
+    // Limit the running attempts of RestoreKey. No kind waits behind the many keys of another.
+    std::map<KeyKind, Semaphore> restoration_permits;
   };
   using StatePointer = std::shared_ptr<SessionState>;
 

@@ -9,6 +9,9 @@
 namespace diskbound {
 namespace {
 
+// The exact fingerprints beside a filter, each of which shortens that.
+constexpr size_t kMaxAddedKeyCount = KeyList::kMaxExactCount / 2;
+
 // A false match of such a key would fail a peer's call.
 bool NeedsExactMatch(Key key) { return key.kind == KeyKind::kExecution; }
 
@@ -25,6 +28,11 @@ KeyReference KeySet::AddKey(Key key) {
   std::shared_ptr<Key> reference = entry.lock();
   if (!reference) {
     entry = reference = std::make_shared<Key>();
+    ++addition_count_;
+    recent_additions_.push_back(key);
+    if (recent_additions_.size() > kMaxAddedKeyCount) {
+      recent_additions_.pop_front();
+    }
   }
   *reference = key;
   return reference;
@@ -51,6 +59,14 @@ std::vector<Key> KeySet::CollectKeys() {
     keys.push_back(*key.lock());
   }
   return keys;
+}
+
+std::optional<std::vector<Key>> KeySet::ListAdditions(uint64_t count) const {
+  if (addition_count_ - count > recent_additions_.size()) {
+    return std::nullopt;
+  }
+  return std::vector(recent_additions_.end() - static_cast<ptrdiff_t>(addition_count_ - count),
+                     recent_additions_.end());
 }
 
 KeyRow::KeyRow(Session& session, uint32_t row, KeySet& keys)
@@ -94,7 +110,7 @@ Task<Status> KeyRow::StoreKey(Key key) {
   if (!IsStored(key)) {
     ++store_count_;
     store_time_ = session_.GetVolume().GetRuntime().Now();
-    CO_RETURN_IF_ERROR(co_await Write());
+    CO_RETURN_IF_ERROR(co_await Write(/*may_extend=*/true));
   }
   co_return Status();
 }
@@ -144,6 +160,7 @@ Task<Status> KeyRow::EndStrayWrite() {
 
 Task<Status> KeyRow::Load() {
   CHECK(!mutex_.IsAvailable() && !pending_);
+  stored_addition_count_.reset();
   if (has_stray_write_) {
     CO_RETURN_IF_ERROR(co_await EndStrayWrite());
   }
@@ -170,8 +187,7 @@ Task<> KeyRow::UpdateOverflow() {
   const auto is_new = [this](Key key) { return !overflow_.Contains(key.GetFingerprint()); };
   const size_t exact_count =
       std::ranges::count_if(keys, [&](Key key) { return is_new(key) || NeedsExactMatch(key); });
-  // Each exact fingerprint shortens the filter.
-  if (exact_count > KeyList::kMaxExactCount / 2 && std::ranges::any_of(keys, is_new)) {
+  if (exact_count > kMaxAddedKeyCount && std::ranges::any_of(keys, is_new)) {
     co_await overflow_.Store(ListFingerprints(keys));
   }
 }
@@ -194,15 +210,39 @@ KeyList KeyRow::MakeList() const {
   return list;
 }
 
-Task<Status> KeyRow::TryWrite(bool is_plain) {
+std::optional<KeyList> KeyRow::ExtendList() const {
+  // A shorter row has a useful filter, and takes little time.
+  constexpr size_t kMinOverflowBlockCount = 2;
+  const KeyOverflow overflow = overflow_.GetPointer();
+  if (!stored_ || !stored_addition_count_ || stored_->overflow != overflow ||
+      overflow.run.count < kMinOverflowBlockCount) {
+    return std::nullopt;
+  }
+  const std::optional<std::vector<Key>> keys = keys_.ListAdditions(*stored_addition_count_);
+  if (!keys || stored_->fingerprints.size() + keys->size() > kMaxAddedKeyCount) {
+    return std::nullopt;
+  }
+  CountBranch("keys.list_extended");
+  KeyList list = *stored_;
+  std::ranges::copy(ListFingerprints(*keys), std::back_inserter(list.fingerprints));
+  list.filter.assign(list.filter.size() - keys->size() * sizeof(uint32_t), UINT8_MAX);
+  return list;
+}
+
+Task<Status> KeyRow::TryWrite(bool is_plain, bool may_extend) {
   // IsStored accounts for only one running write.
   CHECK(!mutex_.IsAvailable() && !pending_ && !is_unlisted_);
   if (!sector_.HasImage()) {
     CO_RETURN_IF_ERROR(co_await Load());
   }
-  co_await UpdateOverflow();
-  KeyList list = MakeList();
-  if (stored_ && (list == *stored_ || (list.IsEmpty() && stored_->IsEmpty()))) {
+  std::optional<KeyList> list = may_extend ? ExtendList() : std::nullopt;
+  if (!list) {
+    co_await UpdateOverflow();
+    list = MakeList();
+  }
+  // A failed write resets `stored_`, and Load this count.
+  stored_addition_count_ = keys_.GetAdditionCount();
+  if (stored_ && (list == stored_ || (list->IsEmpty() && stored_->IsEmpty()))) {
     co_return Status();
   }
   pending_ = std::move(list);
@@ -220,11 +260,11 @@ Task<Status> KeyRow::TryWrite(bool is_plain) {
   co_return Status();
 }
 
-Task<Status> KeyRow::Write() {
+Task<Status> KeyRow::Write(bool may_extend) {
   // The slot gets no other owner until a fence or a drain has ended a plain write.
   bool is_plain = session_.GetRunner().GetOwnIntents().AllowsInodeIntents();
   for (Backoff backoff(session_.GetVolume()); !is_unlisted_;) {
-    const Status status = co_await TryWrite(is_plain);
+    const Status status = co_await TryWrite(is_plain, may_extend);
     // A full thin pool may refuse only plain writes.
     if (HasErrorCode(status, ENOSPC) && std::exchange(is_plain, false)) {
       continue;

@@ -1,6 +1,7 @@
 // This node's keys in one row of the key table.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "format/key_records.h"
@@ -22,9 +23,16 @@ class KeySet {
   [[nodiscard]] bool HasRoomFor(KeyKind kind) const;
   // Forgets the keys without a reference, and returns the others.
   std::vector<Key> CollectKeys();
+  // How often a key without a reference has got one.
+  [[nodiscard]] uint64_t GetAdditionCount() const { return addition_count_; }
+  // Returns the keys added since that count was `count`, or nothing if they are too many.
+  [[nodiscard]] std::optional<std::vector<Key>> ListAdditions(uint64_t count) const;
 
  private:
   std::map<std::pair<uint64_t, KeyKind>, std::weak_ptr<Key>> keys_;
+  uint64_t addition_count_ = 0;
+  // The latest is last.
+  std::deque<Key> recent_additions_;
 };
 
 // Stores a KeySet in one incarnation's sector, with one write at a time. If the device keeps
@@ -59,11 +67,15 @@ class KeyRow {
   // lack.
   Task<> UpdateOverflow();
   [[nodiscard]] KeyList MakeList() const;
+  // Adds the new keys to the list of a long row, without visiting the others. The result's filter
+  // matches every key. Returns nothing if MakeList is needed.
+  [[nodiscard]] std::optional<KeyList> ExtendList() const;
   // These require `mutex_`, and fail with kConflict if another attempt is needed.
   Task<Status> EndStrayWrite();
   Task<Status> Load();
-  Task<Status> TryWrite(bool is_plain);
-  Task<Status> Write();
+  Task<Status> TryWrite(bool is_plain, bool may_extend);
+  // With `may_extend`, keys without a reference may stay.
+  Task<Status> Write(bool may_extend = false);
 
   Session& session_;
   const uint32_t row_;
@@ -73,6 +85,8 @@ class KeyRow {
   Semaphore mutex_;
   // The sector's value as of the last command; nothing if it is damaged or unknown.
   std::optional<KeyList> stored_;
+  // If set, `stored_` has each key that had a reference at this KeySet::GetAdditionCount.
+  std::optional<uint64_t> stored_addition_count_;
   // The value of the running write.
   std::optional<KeyList> pending_;
   bool is_unlisted_ = false;

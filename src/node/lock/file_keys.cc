@@ -11,6 +11,8 @@
 namespace diskbound {
 namespace {
 
+bool HasPageKey(const File& file) { return file.page_key != nullptr; }
+
 Task<> DropPagesOfFiles(CacheHooks& hooks, std::vector<InodeId> ids,
                         std::shared_ptr<Event> has_ended) {
   // Each drop takes a thread and polls. The front end expires the pages behind blocked ones.
@@ -59,7 +61,7 @@ Task<> FileKeys::DropPagesBeforeTakeover(Session& session) {
     if (HavePagesExpired(session) && hooks_ != nullptr && std::exchange(has_new_pages_, false)) {
       StartDrops(volume);
     }
-    may_have_pages_ = may_have_pages_ && !ListFilesWithPages().empty();
+    may_have_pages_ = may_have_pages_ && files_.HasOpenFile(HasPageKey);
     ReleaseUnusedKernelPagesKey(volume);
   }
 }
@@ -121,10 +123,8 @@ Task<Status> FileKeys::RefreshSizeIfOutdated(Session& session, InodeId id) {
 
 std::vector<InodeId> FileKeys::ListFilesWithPages() const {
   std::vector<InodeId> ids;
-  for (const std::shared_ptr<File>& file : files_.ListOpenFiles()) {
-    if (file->page_key) {
-      ids.push_back(file->id);
-    }
+  for (const std::shared_ptr<File>& file : files_.ListOpenFiles(HasPageKey)) {
+    ids.push_back(file->id);
   }
   return ids;
 }
@@ -168,9 +168,7 @@ Task<> FileKeys::RunPageExpiryExtensions(Session& session) {
 }
 
 bool FileKeys::MayKernelCacheAnyFile() const {
-  return std::ranges::any_of(files_.ListOpenFiles(), [](const std::shared_ptr<File>& file) {
-    return file->size_key || file->page_key;
-  });
+  return files_.HasOpenFile([](const File& file) { return file.size_key || file.page_key; });
 }
 
 Instant FileKeys::GetPageExpiryTime(Session& session) const {

@@ -1,8 +1,10 @@
 // Rows with more keys than their lists hold (bug 1526).
 #include <gmock/gmock.h>
 
+#include "base/coverage.h"
 #include "node/keys/reserved_keys.h"
 #include "support/key_fixture.h"
+#include "support/simulated_volume.h"
 
 namespace diskbound {
 namespace {
@@ -87,6 +89,19 @@ TEST_P(KeyOverflowTest, KeysAreStoredWhileDataWritesFail) {
   }
 }
 
+// Bug 2714.
+TEST_P(KeyOverflowTest, RejoinRefreshesTheSizesOfAFewFilesAtATime) {
+  StallFirst();
+  world_.RunFor(2 * kLeasePeriod);
+  first_hooks_.size_delay = 3 * kLeasePeriod;
+  first_hooks_.size_read_count = 0;
+  first_hooks_.sizes.clear();
+  Heal();
+  EXPECT_LT(first_hooks_.size_read_count, handles_.size());
+  world_.RunFor(5 * kLeasePeriod);
+  EXPECT_EQ(first_hooks_.sizes.size(), handles_.size());
+}
+
 TEST_P(KeyOverflowTest, ShortRowHasNoOverflow) {
   first_.Release(handles_[0]);
   for (const FileHandle handle : std::span(handles_).subspan(kMappedCount)) {
@@ -98,6 +113,37 @@ TEST_P(KeyOverflowTest, ShortRowHasNoOverflow) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, KeyOverflowTest, testing::Values(false), GetFencingModeName);
+
+using LongKeyRowTest = SimulatedVolumeTest;
+
+TEST_F(LongKeyRowTest, MostWritesOnlyAddTheNewKeys) {
+  constexpr size_t kInitialCount = 1100;
+  constexpr size_t kPairCount = 100;
+  Format({});
+  Session& session = StartSession();
+  std::vector<KeyReference> keys;
+  const auto add_key = [&] {
+    const InodeId id = {kNoBlock, (process.GenerateRandom() << 32) | 1};
+    return *keys.emplace_back(node->keys.AddKey({id, KeyKind::kSize}));
+  };
+  while (keys.size() < kInitialCount) {
+    add_key();
+  }
+  ASSERT_OK(Run(node->keys.Acquire(session, *keys.front())));
+  const RecordAddress address =
+      superblock.GetKeyAddress(keys.front()->GetRow(), session.GetMembership().GetSlotIndex());
+  TakeBranchCounts();
+  for (size_t index = 0; index < kPairCount; ++index) {
+    const std::array pair = {add_key(), add_key()};
+    ASSERT_OK(Run(node->keys.Acquire(session, pair.front())));
+    const auto list = ReadRecord<KeyList>(address);
+    for (const Key key : {*keys[index], *keys[keys.size() - 3], pair.front(), pair.back()}) {
+      ASSERT_TRUE(Run(MayContainKey(node->volume, list, key))) << index;
+    }
+    EXPECT_FALSE(Run(MayContainKey(node->volume, list, {pair.front().inode, KeyKind::kPages})));
+  }
+  EXPECT_GT(GetBranchCount("keys.list_extended"), kPairCount * 4 / 5);
+}
 
 }  // namespace
 }  // namespace diskbound

@@ -94,10 +94,11 @@ size_t MeasureEncoding(const Body& value) {
 // Only trailing zeros are omitted, so each value sets its last field and fills its lists.
 TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   Slot slot = {.node_name = std::string(kMaxNodeNameSize, 'n'),
-               .call_counter_state = CallCounterState::kNoPerfEvents};
+               .call_counter_state = CallCounterState::kNoPerfEvents,
+               .orphan_appends = {UINT32_MAX, UINT64_MAX}};
   slot.open_inodes.resize(Slot::kMaxOpenInodeCount);
-  EXPECT_EQ(MeasureEncoding(slot), 437);
-  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 437);
+  EXPECT_EQ(MeasureEncoding(slot), 449);
+  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 449);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EXPECT_EQ(MeasureEncoding(EpochRecord{.tree_removal_state = TreeRemovalState::kEnabled}), 15);

@@ -9,17 +9,22 @@ namespace {
 // after every earlier lookup has started, and the third after the opens that follow those lookups.
 constexpr uint64_t kGracePeriodHeartbeatCount = 3;
 
-bool ListsOpenFiles(const Slot& slot) {
-  return slot.heartbeat_count > 0 && std::ranges::count(slot.open_inodes, kPinningMarker) == 0;
+bool IsPinning(const Slot& slot) {
+  return std::ranges::count(slot.open_inodes, kPinningMarker) > 0;
 }
+
+bool ListsOpenFiles(const Slot& slot) { return slot.heartbeat_count > 0 && !IsPinning(slot); }
 
 }  // namespace
 
 bool GracePeriod::HeartbeatTarget::IsReached(const FailureDetector& detector) const {
   const ReportCounts counts = detector.GetReportCounts(slot);
+  const uint64_t required_count = IsPinning(detector.GetTable()[slot].value)
+                                      ? kPinningHeartbeatCount
+                                      : kGracePeriodHeartbeatCount;
   return HasLeft(detector.GetTable()) ||
          std::max(counts.sector_count - start_counts.sector_count,
-                  counts.backup_count - start_counts.backup_count) >= kGracePeriodHeartbeatCount;
+                  counts.backup_count - start_counts.backup_count) >= required_count;
 }
 
 GracePeriod::GracePeriod(const FailureDetector& detector) {

@@ -20,6 +20,10 @@ struct SkippedNode {
 // file that it had looked up before the start and still has open.
 class GracePeriod {
  public:
+  // The reports that it awaits from a pinning node, which learns of new orphans from the heartbeats
+  // of their queue's owner. See QueueChangeTracker.
+  static constexpr uint64_t kPinningHeartbeatCount = 5;
+
   // The table of `detector` comes from a read that was issued after the start.
   explicit GracePeriod(const FailureDetector& detector);
 

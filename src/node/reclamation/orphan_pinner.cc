@@ -28,31 +28,51 @@ Task<> OrphanPinner::Run() {
   } while (co_await membership_.WaitForHeartbeat());
 }
 
-// An orphan is in its queue before its grace period starts, and the third heartbeat of the grace
-// period is prepared after that. So this call sees the orphan before any reclaimer may free it.
-Task<Result<OpenFileReport>> OrphanPinner::PinOpenOrphans() {
-  CountBranch("orphans.queues_scanned");
+Task<Status> OrphanPinner::PinOpenOrphans() {
   CO_ASSIGN_OR_RETURN(const SlotTable table,
                       co_await ReadSlotTable(runner_.GetVolume(), membership_.GetTable()));
-  std::vector<SlotIndex> slots;
-  for (const SlotIndex index : table.GetIndexes()) {
-    if (const SlotEntry& slot = table[index];
-        slot.value.state != SlotState::kFree || slot.value.orphan_count > 0 || slot.is_damaged) {
-      slots.push_back(index);
-    }
+  CO_RETURN_IF_ERROR(co_await PinRanges(QueueChangeTracker(superblock_).SelectRanges(table)));
+  co_return Status();
+}
+
+// An orphan is in its queue before its grace period starts. So a report of that grace period sees
+// the orphan before any reclaimer may free it.
+Task<Result<OpenFileReport>> OrphanPinner::PinNewOpenOrphans() {
+  CO_ASSIGN_OR_RETURN(const SlotTable table,
+                      co_await ReadSlotTable(runner_.GetVolume(), membership_.GetTable()));
+  CO_ASSIGN_OR_RETURN(const HeldRecords held_records,
+                      co_await PinRanges(changes_.SelectRanges(table)));
+  if (held_records.size() >= Slot::kMaxOpenInodeCount) {
+    co_return MakeError(ErrorKind::kUnavailable, "cannot pin the open files of {} queue records",
+                        held_records.size());
   }
   OpenFileReport report = {.open_inodes = {kPinningMarker}};
-  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
-      slots, 8, [&](SlotIndex slot) { return PinQueue(slot, report); }));
-  if (report.open_inodes.size() > Slot::kMaxOpenInodeCount) {
-    co_return MakeError(ErrorKind::kUnavailable, "cannot pin the open files of {} queue records",
-                        report.open_inodes.size() - 1);
+  std::set<SlotIndex> held_slots;
+  for (const auto& [slot, record] : held_records) {
+    CountBranch("orphans.queue_record_held");
+    report.open_inodes.push_back(
+        MakeHeldQueueMarker(superblock_.GetOrphanQueueAddress(slot, record)));
+    held_slots.insert(slot);
   }
+  changes_.RecordReport(table, std::move(held_slots));
   co_return report;
 }
 
-Task<Status> OrphanPinner::PinQueue(SlotIndex slot, OpenFileReport& report) {
-  CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot));
+Task<Result<OrphanPinner::HeldRecords>> OrphanPinner::PinRanges(std::vector<QueueRange> ranges) {
+  CountBranch("orphans.queues_scanned");
+  std::vector<SlotIndex> slots;
+  std::ranges::copy_if(superblock_.GetSlotIndexes(), std::back_inserter(slots),
+                       [&](SlotIndex slot) { return ranges[slot.GetValue()].record_count > 0; });
+  HeldRecords held_records;
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(slots, 8, [&](SlotIndex slot) {
+    return PinQueue(slot, ranges[slot.GetValue()], held_records);
+  }));
+  co_return held_records;
+}
+
+Task<Status> OrphanPinner::PinQueue(SlotIndex slot, QueueRange range,
+                                    HeldRecords& all_held_records) {
+  CO_ASSIGN_OR_RETURN(OrphanQueueContents contents, co_await ScanOrphanQueue(runner_, slot, range));
   std::map<uint32_t, std::vector<QueuedOrphan>> records;
   for (const QueuedOrphan& orphan : contents.orphans) {
     if (is_open_(orphan.inode)) {
@@ -67,9 +87,7 @@ Task<Status> OrphanPinner::PinQueue(SlotIndex slot, OpenFileReport& report) {
     }
   }
   for (const uint32_t record : held_records) {
-    CountBranch("orphans.queue_record_held");
-    report.open_inodes.push_back(
-        MakeHeldQueueMarker(superblock_.GetOrphanQueueAddress(slot, record)));
+    all_held_records.emplace_back(slot, record);
   }
   co_return Status();
 }

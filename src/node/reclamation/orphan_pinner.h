@@ -5,6 +5,7 @@
 
 #include "node/membership/membership.h"
 #include "node/reclamation/pin_list.h"
+#include "node/reclamation/queue_change_tracker.h"
 
 namespace diskbound {
 
@@ -19,9 +20,13 @@ class OrphanPinner {
   // Unpins closed orphans and empties abandoned lists until the channel is revoked.
   Task<> Run();
 
-  // Pins the orphans of every queue that this node has open. The result takes the place of a list
-  // of its open files, and names what could not be pinned.
-  Task<Result<OpenFileReport>> PinOpenOrphans();
+  // Pins the orphans of every queue that this node has open.
+  Task<Status> PinOpenOrphans();
+  // Likewise, but omits the records that earlier calls have covered. The result takes the place of
+  // a list of the open files, and names what could not be pinned. One call at a time.
+  Task<Result<OpenFileReport>> PinNewOpenOrphans();
+  // Must follow each report that lists the open files.
+  void RecordListedReport() { changes_.Reset(); }
 
   // `orphans` are in one queue record. Returns an outcome for each, or nothing after an error.
   Task<std::vector<std::optional<PinOutcome>>> PinRecord(std::span<const QueuedOrphan> orphans);
@@ -43,8 +48,11 @@ class OrphanPinner {
   [[nodiscard]] bool AwaitsReclaimer() const { return awaits_reclaimer_; }
 
  private:
-  // Adds what must stay protected in the queue of `slot` to `report`.
-  Task<Status> PinQueue(SlotIndex slot, OpenFileReport& report);
+  // Pins the open orphans in `ranges`, which has an element per slot. Returns the records that must
+  // stay protected.
+  using HeldRecords = std::vector<std::pair<SlotIndex, uint32_t>>;
+  Task<Result<HeldRecords>> PinRanges(std::vector<QueueRange> ranges);
+  Task<Status> PinQueue(SlotIndex slot, QueueRange range, HeldRecords& all_held_records);
   RecordAddress SelectList();
   void BorrowListsOfNextLiveSlot();
   Task<Status> UnpinClosedOrphans();
@@ -58,6 +66,7 @@ class OrphanPinner {
   Membership& membership_;
   OrphanQueueWriter& queue_;
   std::function<bool(InodeBlock)> is_open_;
+  QueueChangeTracker changes_{superblock_};
   // Held while pinning, because all such transactions change the head of one list.
   Semaphore mutex_;
   // The orphans that this node has pinned, in the order of their next check. Each is open on some

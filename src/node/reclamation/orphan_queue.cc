@@ -156,9 +156,13 @@ Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
 
 Task<> OrphanQueueWriter::BeginRelease(uint32_t record) {
   busy_records_.insert(record);
-  if (record == cursor_) {
+  if (record == GetCursor()) {
     co_await mutex_.Acquire();
   }
+}
+
+uint32_t OrphanQueueWriter::GetCursor() const {
+  return appends_.position % runner_.GetVolume().GetSuperblock().orphan_record_count;
 }
 
 void OrphanQueueWriter::TrackEntry(const QueuedOrphan& orphan) {
@@ -300,12 +304,20 @@ Task<Result<size_t>> OrphanQueueWriter::AppendAndTrack(OrphanSource take_orphans
              return tracked_entries_.contains({record, orphan});
            });
   };
-  if (busy_records_.contains(cursor_)) {
-    cursor_ = (cursor_ + 1) % runner_.GetVolume().GetSuperblock().orphan_record_count;
+  const uint32_t record_count = runner_.GetVolume().GetSuperblock().orphan_record_count;
+  appends_.position += busy_records_.contains(GetCursor()) ? 1 : 0;
+  const uint32_t cursor = GetCursor();
+  ++appends_.number;
+  const Result<std::vector<QueuedOrphan>> result =
+      co_await RunAppend(runner_, slot_, cursor, is_excluded, take_orphans);
+  ++appends_.number;
+  // After an error, any record may have been changed.
+  if (!result) {
+    appends_.position += record_count;
+  } else if (!result->empty()) {
+    appends_.position += (result->back().record + record_count - cursor) % record_count;
   }
-  CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued,
-                      co_await RunAppend(runner_, slot_, cursor_, is_excluded, take_orphans));
-  cursor_ = queued.empty() ? cursor_ : queued.back().record;
+  CO_ASSIGN_OR_RETURN(const std::vector<QueuedOrphan> queued, result);
   std::ranges::for_each(queued, std::bind_front(&OrphanQueueWriter::TrackEntry, this));
   co_return queued.size();
 }

@@ -52,12 +52,15 @@ class OrphanQueueWriter {
   // The orphans in the queue, in the allocation log and in transactions that are committing.
   [[nodiscard]] size_t GetCount() const { return entries_.size(); }
   [[nodiscard]] bool ContainsOrphan(InodeBlock inode) const { return entries_.contains(inode); }
+  [[nodiscard]] OrphanAppends GetAppends() const { return appends_; }
 
  private:
   [[nodiscard]] size_t GetAllocationLogCount() const;
   Task<> CheckpointInBackground();
   // The step of Checkpoint and Append that requires `mutex_`.
   Task<Result<size_t>> AppendAndTrack(OrphanSource take_orphans);
+  // The queue record that the next checkpoint tries first.
+  [[nodiscard]] uint32_t GetCursor() const;
   void TrackEntry(const QueuedOrphan& orphan);
   void EraseEntry(InodeBlock inode);
 
@@ -79,8 +82,7 @@ class OrphanQueueWriter {
   size_t reserved_count_ = 0;
   // An orphan other than a copy has been committed since the last checkpoint began.
   bool has_unlinked_orphan_ = false;
-  // The queue record that the next checkpoint tries first.
-  uint32_t cursor_ = 0;
+  OrphanAppends appends_ = kNoOrphanAppends;
   // Held during a checkpoint.
   Semaphore mutex_;
   // Notified when the allocation log or the queue may have room again.

@@ -20,8 +20,15 @@ struct OrphanQueueContents {
   std::set<uint32_t> damaged_records;
 };
 
-// Reads a slot's whole queue.
-Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot);
+// Consecutive records of a queue. Its first record follows its last.
+struct QueueRange {
+  uint32_t first_record = 0;
+  uint32_t record_count = 0;
+};
+
+// Reads `range` of a slot's queue, or else the whole queue.
+Task<Result<OrphanQueueContents>> ScanOrphanQueue(TransactionRunner& runner, SlotIndex slot,
+                                                  std::optional<QueueRange> range = std::nullopt);
 // Like ScanOrphanQueue, for a caller that ignores damaged records.
 Task<Result<std::vector<QueuedOrphan>>> ReadOrphanQueue(TransactionRunner& runner, SlotIndex slot);
 

@@ -79,6 +79,54 @@ TEST_P(OpenFileLimitTest, ReclaimsOtherOrphansWhileAPeerKeepsItsFiles) {
   ASSERT_OK(RunFinalCheck(cluster));
 }
 
+// Bug 2712.
+TEST_P(OpenFileLimitTest, PinningNodeReadsOnlyQueuesWithNewOrphans) {
+  CreateOrphans(kFileCount, {1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const SlotIndex slot = FindSlotIndex(cluster, 0);
+  std::set<uint32_t> read_records;
+  cluster.GetHooks().intercept_command = [&](const LunCommand& command, CommandPlan& /*plan*/) {
+    for (uint32_t record = 0; record < superblock.orphan_record_count; ++record) {
+      if (command.process == cluster.GetNode(1).process &&
+          CoversRecord(command, superblock.GetOrphanQueueAddress(slot, record))) {
+        read_records.insert(record);
+      }
+    }
+  };
+  cluster.GetWorld().RunFor(cluster.GetLeasePeriod());
+  EXPECT_EQ(read_records.size(), 0);
+  const Openers openers = CreateOrphans(1, {1});
+  EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount + 1);
+  EXPECT_EQ(read_records.size(), 1);
+  EXPECT_EQ(CountReadableFiles(openers, 1), 1);
+}
+
+// The owner's heartbeat can show an append as late as the pinning node's fifth report.
+TEST_P(OpenFileLimitTest, GracePeriodAwaitsFiveReportsOfAPinningNode) {
+  CreateOrphans(kFileCount, {1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const RecordAddress address = Superblock::GetSlotAddress(FindSlotIndex(cluster, 1));
+  const auto read_report_number = [&] {
+    return VolumeView(cluster.GetLun().GetStore(), superblock)
+        .ReadRecord<Slot>(address)
+        .value()
+        .heartbeat_count;
+  };
+  cluster.PauseNode(1);
+  CreateOrphans(1, {});
+  cluster.GetWorld().RunFor(4 * superblock.GetHeartbeatInterval());
+  const uint64_t first_number = read_report_number();
+  cluster.ResumeNode(1);
+  while (read_report_number() < first_number + 4) {
+    cluster.GetWorld().RunFor(superblock.GetHeartbeatInterval() / 10);
+  }
+  cluster.PauseNode(1);
+  cluster.GetWorld().RunFor(8 * superblock.GetHeartbeatInterval());
+  EXPECT_EQ(cluster.CheckVolumeCopy().value().orphan_inode_count, kFileCount + 1);
+  cluster.ResumeNode(1);
+  EXPECT_EQ(CountOrphansAfterReclamation(), kFileCount);
+}
+
 TEST_P(OpenFileLimitTest, UnlinksMoreListedFilesThanTheQueueHolds) {
   constexpr size_t kListedCount = 100;
   const Openers first = CreateOrphans(kListedCount, {1});

@@ -10,6 +10,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 
 namespace diskbound {
 namespace {
@@ -107,6 +109,14 @@ class PerfCallCounter final : public CallCounter {
   int stack_file_ = -1;
 };
 
+// Closing a tracepoint's event waits for a mutex that the host's tracing tools share, and thousands
+// of counters can become idle at once. Neither may delay the event loop.
+void DeleteInBackground(const CallCounter* counter) {
+  // Never destroyed, so that the exit does not wait for that mutex.
+  static asio::thread_pool& pool = *new asio::thread_pool(1);
+  asio::post(pool, [counter] { delete counter; });
+}
+
 }  // namespace
 
 PerfCallCounters::PerfCallCounters(CallCounterState state) : state_(state) {
@@ -139,7 +149,7 @@ std::shared_ptr<CallCounter> PerfCallCounters::OpenCounter(pid_t thread_id) cons
   if (static_cast<size_t>(counter_token_.use_count()) > GetMaxCounterCount() * 6 / 5) {
     return nullptr;
   }
-  return std::make_shared<PerfCallCounter>(tracepoint_ids_, thread_id, counter_token_);
+  return {new PerfCallCounter(tracepoint_ids_, thread_id, counter_token_), DeleteInBackground};
 }
 
 }  // namespace diskbound

@@ -1,4 +1,4 @@
-"""Q1: a directory's rename into a project ignores a peer's buffered writes to the files below it."""
+"""Q1: a directory's rename into a project counts a peer's buffered writes to the files below it."""
 
 import json
 import os
@@ -11,8 +11,7 @@ WRITE_SIZE = 1 << 20
 WRITE_COUNT = 20
 
 
-# The writer commits after about 2 s, which a slow machine may need for the calls.
-@register_case(wrong_result=r"used_bytes is 20971520,", is_intermittent=True)
+@register_case()
 def check_quota_limits_writes_of_peer(cluster):
     writer, mover = cluster.start_nodes("writer", "mover", lease_seconds=20)
     for directory in ("p", "job"):

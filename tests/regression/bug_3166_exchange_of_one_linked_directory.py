@@ -1,4 +1,4 @@
-"""Q3: RENAME_EXCHANGE gives a false EDQUOT if only the directory that leaves has hard links."""
+"""Q3: RENAME_EXCHANGE gives no false EDQUOT if only the directory that leaves has hard links."""
 
 import ctypes
 import os
@@ -21,7 +21,7 @@ def exchange_paths(first, second):
         raise OSError(ctypes.get_errno(), "renameat2")
 
 
-@register_case(wrong_result=r"the exchange: 'EDQUOT',")
+@register_case()
 def check_exchange_within_quota(cluster):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/p")

@@ -5,6 +5,7 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/directory/listing.h"
+#include "node/lock/flushed_inode.h"
 #include "node/operations/project_root.h"
 #include "node/operations/space_checks.h"
 #include "node/quota/usage_reader.h"
@@ -16,24 +17,11 @@ namespace {
 // holds its locks.
 constexpr Duration kTreeWalkTimeout = std::chrono::seconds(1);
 
-// How many more blocks a file with the committed value `inode` can have at `size`.
-int64_t CountMissingBlocks(const Inode& inode, uint64_t size) {
-  return static_cast<int64_t>(GetBlockCount(size) -
-                              std::min(GetBlockCount(size), inode.block_count));
-}
-
-int64_t GetBufferedGrowth(const File& file) {
-  if (!file.buffer) {
-    return 0;
+// Keeps the previous project if `project` is unknown.
+void SetQuotaProject(Node& node, File& file, std::optional<ProjectId> project) {
+  if (project && std::exchange(file.quota_project, project) != project) {
+    node.locks.GetBufferedBlocks().UpdateFile(file);
   }
-  return std::min<int64_t>(
-      file.buffer->GetAddedBlockCount(),
-      CountMissingBlocks(file.buffer->GetLockedInode().GetValue(), file.buffer->GetSize()));
-}
-
-bool HasChargedWrites(const File& file, ProjectId project) {
-  return file.quota_project == project && file.buffer && file.buffer->HasWrites() &&
-         file.buffer->GetLockedInode().GetValue().link_count > 0;
 }
 
 // Returns null if the project of the inode `id` is unknown.
@@ -90,9 +78,10 @@ Task<Status> ReduceToQuota(Node& node, Session& session, InodeId id, SpaceStatis
   co_return Status();
 }
 
-// Stops once it has taken `timeout`.
+// Stops once it has taken `timeout`. With `includes_peer_writes`, peers commit the files that it
+// finds locked.
 Task<Status> CountLiveTree(Node& node, Session& session, InodeId root, StoredProjectVisitor visit,
-                           TreeCount& count, Duration timeout) {
+                           TreeCount& count, Duration timeout, bool includes_peer_writes = false) {
   const CallContext& call = co_await GetCallContext();
   Runtime& runtime = node.volume.GetRuntime();
   const TreeSource source = {
@@ -101,7 +90,11 @@ Task<Status> CountLiveTree(Node& node, Session& session, InodeId root, StoredPro
                                                : call.CheckNotCancelled());
         co_return co_await ReadEntries(session, node.trie, directory);
       },
-      .read_inode = [&](InodeId file) { return node.reader.ReadValue<Inode>(file.GetAddress()); },
+      .read_inode =
+          [&](InodeId file) {
+            return includes_peer_writes ? ReadFlushedInode(session, file)
+                                        : node.reader.ReadValue<Inode>(file.GetAddress());
+          },
       .should_stop = [&, start = runtime.Now()] { return runtime.Now() - start > timeout; }};
   co_return co_await CountTree(source, root, visit, count);
 }
@@ -161,7 +154,7 @@ int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
     }
     if (file->buffer) {
       const Inode& inode = file->buffer->GetLockedInode().GetValue();
-      // CountBufferedBlocks has the writes to a linked file in a removed tree.
+      // BufferedBlocks has the writes to a linked file in a removed tree.
       count += file->quota_project != project
                    ? 0
                    : static_cast<int64_t>(inode.block_count) +
@@ -176,9 +169,8 @@ int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
 
 // Replaces the upper bounds of CountUnchargedBlocks by exact counts.
 Task<Status> RefreshUnchargedFiles(Node& node, Session& session, ProjectId project) {
-  CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(node, session, [&](const File& file) {
-    return file.quota_project == project && !file.IsUnstored();
-  }));
+  CO_RETURN_IF_ERROR(
+      co_await CommitSelectedWrites(node, session, {WriteSelection::Kind::kStored, project}));
   for (const auto& [id, uncharged] : std::map(node.uncharged_files)) {
     const std::shared_ptr<File> file = uncharged.file.lock();
     if (!file || file->buffer || file->quota_project != project) {
@@ -198,8 +190,7 @@ Task<Status> RefreshUnchargedFiles(Node& node, Session& session, ProjectId proje
 Task<Result<QuotaGate::Admission>> AdmitBlocks(Node& node, Session& session, ProjectId project,
                                                int64_t block_count, bool is_charged) {
   const auto commit_writes = [&] {
-    return CommitSelectedWrites(
-        node, session, [project](const File& other) { return HasChargedWrites(other, project); });
+    return CommitSelectedWrites(node, session, {WriteSelection::Kind::kCharged, project});
   };
   co_return co_await node.quotas.AdmitWrite(session, project, block_count,
                                             is_charged ? 0 : CountUnchargedBlocks(node, project),
@@ -228,14 +219,6 @@ Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory) 
   }
 }
 
-int64_t CountBufferedBlocks(Node& node, ProjectId project) {
-  int64_t count = 0;
-  for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
-    count += HasChargedWrites(*lock.file, project) ? GetBufferedGrowth(*lock.file) : 0;
-  }
-  return count;
-}
-
 Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                   std::shared_ptr<File> file,
                                                   std::optional<uint64_t> offset, size_t size) {
@@ -260,7 +243,7 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   if (unnamed) {
     co_await RecordQuotaProject(node, session, file->id, unnamed->directory);
   } else if (inode->link_count > 0) {
-    CO_ASSIGN_OR_RETURN(is_charged, co_await UpdateQuotaProject(session, *file, *inode));
+    CO_ASSIGN_OR_RETURN(is_charged, co_await UpdateQuotaProject(node, session, *file, *inode));
   }
   if (block_count <= 0 || !file->quota_project || !HasQuota(session, file->quota_project)) {
     co_return nullptr;
@@ -295,12 +278,13 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   co_return admission;
 }
 
-Task<Result<bool>> UpdateQuotaProject(Session& session, File& file, const Inode& inode) {
+Task<Result<bool>> UpdateQuotaProject(Node& node, Session& session, File& file,
+                                      const Inode& inode) {
   if (!HasCountedProject(session)) {
     co_return true;
   }
   CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
-  file.quota_project = project ? project : file.quota_project;
+  SetQuotaProject(node, file, project);
   co_return project.has_value();
 }
 
@@ -308,7 +292,7 @@ Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId dire
   if (const std::shared_ptr<File> file = node.files.FindFile(id);
       file && HasCountedProject(session)) {
     const auto project = (co_await FindChargedProject(session, directory)).value_or(std::nullopt);
-    file->quota_project = project ? project : file->quota_project;
+    SetQuotaProject(node, *file, project);
   }
 }
 
@@ -336,9 +320,10 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
     co_return Status();
   }
   const auto tree = trees_.find(id);
-  if (tree == trees_.end()) {
+  // An earlier attempt may not have known the quota.
+  is_target_limited_ = to && HasQuota(session_, to);
+  if (tree == trees_.end() || (is_target_limited_ && !tree->second.is_for_quota)) {
     missing_tree_ = id;
-    is_target_limited_ = to && HasQuota(session_, to);
     co_return MakeError(ErrorKind::kLockHeld);
   }
   if (from) {
@@ -355,8 +340,14 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
 Task<Status> DirectoryTransfers::AdmitStoredFiles(Transaction& transaction) {
   // An exchange also takes files out of each project.
   UsageChanges changes;
+  // A recount returns a file that keeps a link in its project.
+  UsageChanges exclusive_usage;
   for (const Transfer& transfer : transfers_) {
-    for (const auto& [project, usage] : trees_.at(transfer.directory).stored_usage) {
+    CountedTree& tree = trees_.at(transfer.directory);
+    if (transfer.source && transfer.target) {
+      exclusive_usage[*transfer.source] += tree.exclusive_usage[*transfer.source];
+    }
+    for (const auto& [project, usage] : tree.stored_usage) {
       changes[project] += transfer.source ? -usage : Usage();
       if (transfer.target) {
         changes[*transfer.target] += usage;
@@ -364,6 +355,11 @@ Task<Status> DirectoryTransfers::AdmitStoredFiles(Transaction& transaction) {
     }
   }
   for (auto& [project, change] : changes) {
+    const Usage exclusive = exclusive_usage[project];
+    node_.quotas.AddLeavingUsage(
+        transaction, project,
+        {std::clamp<int64_t>(-change.block_count, 0, exclusive.block_count),
+         std::clamp<int64_t>(-change.inode_count, 0, exclusive.inode_count)});
     const Usage moved = transaction.GetAllocationLog().moved_usage[project];
     change +=
         Usage{std::min<int64_t>(moved.block_count, 0), std::min<int64_t>(moved.inode_count, 0)};
@@ -377,19 +373,21 @@ Task<Status> DirectoryTransfers::AdmitStoredFiles(Transaction& transaction) {
 Task<Status> DirectoryTransfers::CountMissingTree() {
   // The count sees only committed blocks.
   if (is_target_limited_) {
-    CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(
-        node_, session_, [](const File& file) { return !file.IsUnstored(); }));
+    CO_RETURN_IF_ERROR(
+        co_await CommitSelectedWrites(node_, session_, {WriteSelection::Kind::kStored}));
   }
   const Duration timeout =
       is_target_limited_ ? std::max(kTreeWalkTimeout, node_.volume.GetTiming().lease_period / 2)
                          : kTreeWalkTimeout;
   const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
-  CountedTree& tree = trees_[id];
+  CountedTree& tree = trees_[id] = {.is_for_quota = is_target_limited_};
   const auto add_file = [&](const StoredProjectFile& file) -> Task<Status> {
     tree.stored_usage[file.project] += file.usage;
+    tree.exclusive_usage[file.project] += file.outside_link_count == 0 ? file.usage : Usage();
     co_return Status();
   };
-  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout);
+  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout,
+                                   /*includes_peer_writes=*/is_target_limited_);
 }
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {

@@ -6,9 +6,6 @@
 
 namespace diskbound {
 
-// Returns an upper bound of the blocks that this node's accepted writes add to `project`.
-int64_t CountBufferedBlocks(Node& node, ProjectId project);
-
 // Precedes a write of `size` bytes at `offset`, or at the end, and must not hold a file's mutex.
 // The result must exist until the buffer has the data. Fails with EDQUOT.
 Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
@@ -18,7 +15,7 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
 // An orphan does not know its project, whose quota must still limit the writes through this node's
 // handles. So each of these sets File::quota_project, unless the project is unknown. This one is
 // for a linked `inode`, and returns whether a project is charged for it.
-Task<Result<bool>> UpdateQuotaProject(Session& session, File& file, const Inode& inode);
+Task<Result<bool>> UpdateQuotaProject(Node& node, Session& session, File& file, const Inode& inode);
 // For the file `id`, if it is open, which is created in `directory` or has been unlinked from it.
 Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId directory);
 
@@ -55,6 +52,10 @@ class DirectoryTransfers {
     TreeCount count;
     // By project: the files that satisfy HasStoredProject.
     UsageChanges stored_usage;
+    // The part of that whose links are all in the tree.
+    UsageChanges exclusive_usage;
+    // Whether the count was for a project with a quota, and so includes buffered writes.
+    bool is_for_quota = false;
   };
   struct Transfer {
     InodeId directory;

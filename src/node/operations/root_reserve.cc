@@ -162,14 +162,10 @@ Task<Status> CheckRootReserveForWrite(Node& node, Session& session, const Creden
   if (available_count >= *required_count + session.GetAllocator().GetPoolSize()) {
     co_return Status();
   }
-  uint64_t buffered_count = 0;
-  for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
-    buffered_count += lock.file->buffer ? lock.file->buffer->GetAddedBlockCount() : 0;
-  }
+  const uint64_t buffered_count = node.locks.GetBufferedBlocks().GetAddedCount();
   if (available_count < *required_count + buffered_count &&
       !HasCapability(caller, CAP_SYS_RESOURCE)) {
-    CO_RETURN_IF_ERROR(
-        co_await CommitSelectedWrites(node, session, [](const File& /*file*/) { return true; }));
+    CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(node, session, {WriteSelection::Kind::kAll}));
   }
   co_return co_await CheckRootReserve(node, session, caller, block_count);
 }

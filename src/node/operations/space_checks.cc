@@ -1,6 +1,7 @@
 #include "node/operations/space_checks.h"
 
 #include "base/concurrency.h"
+#include "base/coverage.h"
 #include "node/file/checksum_mismatch.h"
 #include "node/lock/size_push.h"
 
@@ -24,6 +25,14 @@ Task<Result<uint64_t>> CountUnmappedBlocks(DataReader& reader, const ExtentList&
   co_return count;
 }
 
+bool IsSelected(const File& file, WriteSelection selection) {
+  if (selection.kind == WriteSelection::Kind::kCharged) {
+    return HasChargedWrites(file, selection.project.value());
+  }
+  return (!selection.project || file.quota_project == selection.project) &&
+         (selection.kind == WriteSelection::Kind::kAll || !file.IsUnstored());
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> CountHoleBlocks(Node& node, Session& session, InodeId id, uint64_t begin,
@@ -38,10 +47,21 @@ Task<Result<uint64_t>> CountHoleBlocks(Node& node, Session& session, InodeId id,
   co_return count;
 }
 
-Task<Status> CommitSelectedWrites(Node& node, Session& session,
-                                  std::function<bool(const File&)> is_selected) {
+Task<Status> CommitSelectedWrites(Node& node, Session& session, WriteSelection selection) {
+  const CallContext& call = co_await GetCallContext();
+  SharedCommits& commits =
+      node.shared_commits.try_emplace(selection, node.volume.GetRuntime()).first->second;
+  const uint64_t earlier_number = commits.started_number;
+  const Semaphore::Permit commit_permit = co_await commits.mutex.Acquire();
+  if (commits.completed_number > earlier_number) {
+    CountBranch("quota.commit_shared");
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(session.IsRevoked() ? MakeError(ErrorKind::kRevoked)
+                                         : call.CheckNotCancelled());
+  ++commits.started_number;
   const auto needs_commit = [&](const File& file) {
-    return file.buffer && file.buffer->HasWrites() && is_selected(file);
+    return file.buffer && file.buffer->HasWrites() && IsSelected(file, selection);
   };
   std::vector<std::shared_ptr<File>> files;
   for (const auto& [id, lock] : node.locks.GetHeldLocks()) {
@@ -49,7 +69,7 @@ Task<Status> CommitSelectedWrites(Node& node, Session& session,
       files.push_back(lock.file);
     }
   }
-  co_return co_await ForEachConcurrently(
+  std::ignore = co_await ForEachConcurrently(
       files, files.size(), [&](const std::shared_ptr<File>& file) -> Task<Status> {
         const Semaphore::Permit permit = co_await file->mutex.Acquire();
         if (needs_commit(*file)) {
@@ -58,6 +78,10 @@ Task<Status> CommitSelectedWrites(Node& node, Session& session,
         }
         co_return Status();
       });
+  // A cancelled call sends no commit, so the next caller repeats its work.
+  CO_RETURN_IF_ERROR(call.CheckNotCancelled());
+  commits.completed_number = commits.started_number;
+  co_return Status();
 }
 
 }  // namespace diskbound

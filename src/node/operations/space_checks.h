@@ -9,9 +9,9 @@ namespace diskbound {
 Task<Result<uint64_t>> CountHoleBlocks(Node& node, Session& session, InodeId id, uint64_t begin,
                                        uint64_t end);
 
-// Commits the buffered writes of the files that satisfy `is_selected`, and must not hold a file's
-// mutex. The error of a commit belongs to the writer of that file, whose writes stay buffered.
-Task<Status> CommitSelectedWrites(Node& node, Session& session,
-                                  std::function<bool(const File&)> is_selected);
+// Commits the buffered writes of the files in `selection`, and must not hold a file's mutex. The
+// error of a commit belongs to the writer of that file, whose writes stay buffered. The calls that
+// arrive during a commit share the next one.
+Task<Status> CommitSelectedWrites(Node& node, Session& session, WriteSelection selection);
 
 }  // namespace diskbound

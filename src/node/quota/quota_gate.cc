@@ -79,9 +79,10 @@ Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(ProjectId project, Usa
       CO_RETURN_IF_ERROR(co_await writes.commit());
     }
     const Semaphore::Permit permit = co_await view->mutex.Acquire();
-    // The changes that have committed during an earlier read may count twice.
+    // The calls that have waited during a read share the next one. The changes that have committed
+    // during that read may count twice.
     if (!is_within_allowance() &&
-        (view->read_time <= start_time || view->growth != Usage() || !is_within_limits())) {
+        (view->read_time <= start_time || (view->growth != Usage() && !is_within_limits()))) {
       CO_RETURN_IF_ERROR(co_await ReadUsage(project, *view));
     }
     if (!is_within_limits()) {

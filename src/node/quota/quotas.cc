@@ -185,8 +185,10 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
   }
   std::vector<QuotaGate::Admission> admissions;
   for (const ProjectId project : plan.entered_projects) {
-    CO_ASSIGN_OR_RETURN(admissions.emplace_back(),
-                        co_await AdmitEntry(session, project, plan.changes[project]));
+    const auto leaving = leaving_usages_.find({&transaction, project});
+    const Usage growth =
+        plan.changes[project] + (leaving != leaving_usages_.end() ? -leaving->second : Usage());
+    CO_ASSIGN_OR_RETURN(admissions.emplace_back(), co_await AdmitEntry(session, project, growth));
   }
   for (const ProjectId project : plan.inexact_projects) {
     // The usual cause of an unknown project is a stale record, with which the attempt fails.
@@ -210,6 +212,12 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
     }
   });
   co_return co_await state.ledger.RecordChanges(transaction, *catalog, std::move(changes));
+}
+
+void Quotas::AddLeavingUsage(Transaction& transaction, ProjectId project, Usage usage) {
+  const std::pair key(&transaction, project);
+  leaving_usages_[key] += usage;
+  transaction.OnEnd([this, key](Transaction::AttemptResult) { leaving_usages_.erase(key); });
 }
 
 Task<Result<QuotaGate::Admission>> Quotas::AdmitEntry(Session& session, ProjectId project,

@@ -32,6 +32,9 @@ class Quotas {
   // For a transaction whose commit brings `growth` into `project`. The result must exist until the
   // attempt has ended.
   Task<Result<QuotaGate::Admission>> AdmitEntry(Session& session, ProjectId project, Usage growth);
+  // Makes the admission of this attempt of `transaction` allow for `usage`, which leaves `project`
+  // directly after the commit.
+  void AddLeavingUsage(Transaction& transaction, ProjectId project, Usage usage);
   // For a write that adds `block_count` blocks. `commit_writes` commits the project's buffers.
   Task<Result<QuotaGate::Admission>> AdmitWrite(Session& session, ProjectId project,
                                                 int64_t block_count, int64_t uncharged_block_count,
@@ -53,6 +56,7 @@ class Quotas {
 
   RecountRequests& requests_;
   const std::function<int64_t(ProjectId)> count_buffered_blocks_;
+  std::map<std::pair<const Transaction*, ProjectId>, Usage> leaving_usages_;
   // The tasks of a revoked session can still run beside those of its successor.
   std::map<const Session*, SessionState> states_;
 };

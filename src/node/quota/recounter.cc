@@ -103,7 +103,7 @@ void Recounter::AdoptRecounts(Session& session, const Catalog& catalog) {
     Instant time = adoption_times_.try_emplace(project.root, next_time).first->second;
     if (now >= time) {
       CountBranch("quota.recount_adopted");
-      SpawnRun(session, project.root);
+      SpawnRun(session, project.root)->owns_snapshot = true;
       time = next_time;
     }
     adoption_times.emplace(project.root, time);
@@ -142,6 +142,14 @@ Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) 
       project->requested_count_epoch > session.GetRunner().GetEpochGate().GetEpoch() + 1;
   const SnapshotEntry* const snapshot = catalog->FindSnapshot(project->id, kRecountSnapshotName);
   if (snapshot != nullptr && snapshot->state == SnapshotState::kComplete) {
+    // The node that walks it then finds the request, so the walks do not grow with the nodes.
+    if (!run.owns_snapshot && snapshot->epoch >= project->count_epoch) {
+      CountBranch("quota.recount_left_to_peer");
+      if (is_request_open && has_new_request) {
+        CO_RETURN_IF_ERROR(co_await CloseRecountRequest(session, project->id));
+      }
+      co_return true;
+    }
     run.has_new_request = run.has_new_request || has_new_request;
     if (snapshot->epoch < project->count_epoch) {
       CO_RETURN_IF_ERROR(co_await DeleteUnchangedSnapshot(session, catalog_, *snapshot));
@@ -164,6 +172,7 @@ Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) 
                                  .name = std::string(kRecountSnapshotName)};
   CO_ASSIGN_OR_RETURN(const SnapshotEntry entry,
                       co_await BeginSnapshot(session, catalog_, root, request));
+  run.owns_snapshot = true;
   CO_RETURN_IF_ERROR(co_await CompleteSnapshot(session, catalog_, entry));
   co_return false;
 }

@@ -39,6 +39,8 @@ class Recounter {
     TreeCount count;
     // A request has arrived since the catalog was read. It may be open.
     bool has_new_request = true;
+    // This node has created the project's snapshot, or has adopted its count.
+    bool owns_snapshot = false;
   };
 
   // Stores and starts the requests of this node, until the channel is revoked.

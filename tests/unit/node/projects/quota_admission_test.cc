@@ -1,4 +1,6 @@
 // The ways in which blocks enter a project without an ordinary write to one of its files.
+#include "base/concurrency.h"
+#include "base/coverage.h"
 #include "support/quota_fixture.h"
 
 namespace diskbound {
@@ -92,6 +94,57 @@ TEST_P(QuotaAdmissionTest, EachLinkThatEntersIsAdmittedAndCharged) {
   EXPECT_EQ(RenamePath("outside/link-b", "p/link"), 0);
   EXPECT_EQ(ReadUsage("p"), std::pair(6, 2));
   ExpectExactCounters();
+}
+
+// Bug 2707.
+TEST_P(QuotaAdmissionTest, ConcurrentWritersShareCommitsAndUsageReads) {
+  constexpr size_t kWriterCount = 200;
+  MakeProjects({"p"});
+  SetQuota("p", 10 * kWriterCount, 0);
+  std::vector<FileHandle> handles;
+  for (size_t index = 0; index < kWriterCount; ++index) {
+    const EntryName entry = GetEntry(fmt::format("p/{}", index));
+    handles.push_back(Run(first_.Create(root_, entry, 0644, O_WRONLY)).value().handle);
+  }
+  const auto write_file = [&](FileHandle handle) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await Append(first_, handle, MakeData(1)));
+    CO_RETURN_IF_ERROR(co_await Append(first_, handle, MakeData(1)));
+    co_return co_await first_.Sync(handle);
+  };
+  TakeBranchCounts();
+  ASSERT_OK(Run(ForEachConcurrently(handles, kWriterCount, write_file)));
+  EXPECT_GT(GetBranchCount("quota.commit_shared"), kWriterCount);
+  EXPECT_LT(GetBranchCount("quota.usage_read"), kWriterCount / 10);
+  std::ranges::for_each(handles, std::bind_front(&Filesystem::Release, &first_));
+  EXPECT_EQ(ReadUsage("p").first, 2 * kWriterCount);
+}
+
+// Bug 3164.
+TEST_P(QuotaAdmissionTest, MovedDirectoryBringsTheBufferedWritesOfAPeer) {
+  MakeLimitedProject();
+  const OpenedFile file =
+      Run(second_.Create(root_, GetEntry("outside/file"), 0644, O_WRONLY)).value();
+  ASSERT_OK(Run(Append(second_, file.handle, MakeData(9))));
+  EXPECT_EQ(RenamePath("outside", "p/outside"), EDQUOT);
+  second_.Release(file.handle);
+}
+
+// Bug 3166.
+TEST_P(QuotaAdmissionTest, ExchangeAllowsForTheLinkedFilesThatLeaveCompletely) {
+  MakeLimitedProject();
+  MakeDirectories({"p/current"});
+  WriteFile("p/current/file", MakeData(6));
+  WriteFile("outside/file", MakeData(6));
+  ASSERT_EQ(LinkPath("p/current/file", "p/current/link"), 0);
+  ASSERT_EQ(LinkPath("p/current/file", "p/link"), 0);
+  const auto exchange_directories = [&] {
+    return RunForErrno(
+        first_.Rename(root_, GetEntry("outside"), GetEntry("p/current"), RenameMode::kExchange));
+  };
+  EXPECT_EQ(exchange_directories(), EDQUOT);
+  RemoveFile("p/link");
+  EXPECT_EQ(exchange_directories(), 0);
+  EXPECT_EQ(ReadUsage("p"), std::pair(6, 2));
 }
 
 // Bug 2901.

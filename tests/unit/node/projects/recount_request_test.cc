@@ -112,6 +112,27 @@ TEST_P(RecountRequestTest, MovesShareTheirRequestsAndRecounts) {
   EXPECT_EQ(counts["quota.project_counted"], 2);
 }
 
+TEST_P(RecountRequestTest, NodeLeavesARunningWalkToItsPeer) {
+  MakeTree();
+  const SectorNumber sector = GetId("p/kept").GetAddress().sector;
+  std::set<std::string> readers;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == sector;
+    if (plan.is_held) {
+      readers.insert(command.initiator);
+    }
+  });
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  ASSERT_OK(Run(second_.RemoveTree(root_, GetEntry("p/d"))));
+  world_.RunFor(kLeasePeriod / 4);
+  EXPECT_THAT(readers, testing::ElementsAre("first"));
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.ReleaseHeldCommands();
+  world_.RunFor(kLeasePeriod / 4);
+  EXPECT_EQ(ReadCurrentUsage("p"), std::pair(1, 1));
+  Heal();
+}
+
 TEST_P(RecountRequestTest, LoweredRequestIsPendingUntilItsCountIsStored) {
   MakeTree();
   const SectorNumber sector = GetId("p/kept").GetAddress().sector;

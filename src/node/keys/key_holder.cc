@@ -118,9 +118,9 @@ Task<> KeyHolder::RestoreKey(StatePointer state, Key key) {
   const Duration retry_delay = session.GetVolume().GetTiming().key_poll_interval;
   // The handlers of all keys at once would occupy the event loop, and delay the heartbeats.
   constexpr size_t kConcurrency = 64;
-  Semaphore& permits =
-      state->restoration_permits.try_emplace(key.kind, session.GetVolume().GetRuntime(), kConcurrency)
-          .first->second;
+  Semaphore& permits = state->restoration_permits
+                           .try_emplace(key.kind, session.GetVolume().GetRuntime(), kConcurrency)
+                           .first->second;
   CountBranch("keys.restored_after_rejoin");
   for (;;) {
     Semaphore::Permit permit = co_await permits.Acquire();

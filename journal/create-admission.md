@@ -47,10 +47,28 @@ conflicts, pool records and open lists, and random temporary names from 1,874 to
 Suspending the minimum for 8 round trips after each such rename gave 579, since a rename without intents takes longer. Suspending it from the rename's start gave 800, and 1,069 (4.67) with
 `--warmup 8`.
 
+## The start of a job
+
+On real mounts the CAWs per tile were then constant (2.33, 2.32 and 2.30 with 16, 64 and 256 threads; 4 nodes, 1,250 CAWs/s, 6 s, many of them for `mkdir`). But with 256 threads
+the first 2 s published almost nothing. Samples of the stacks, on an overloaded machine, showed three waits:
+
+| wait | share of the samples | change |
+| --- | --- | --- |
+| `mkdir` at its parent's lock. An `open` that failed with `ENOENT` returned its permit, so all threads failed, and all made the same directories. | 42%; 3% afterwards | The thread keeps the permit. Of 96 threads, 27 to 39 then find the common ancestors missing, instead of all. That count depends on the scheduler, so no test asserts it. |
+| The load generator's `mmap` lock, which its threads' first allocations and the nodes' reads of paths contend for | 40% with 4,096 threads | They allocate before the timed phase. Separate hosts share no such lock. |
+| The growth of the load generator's descriptor table | 4% | It and the node enlarge the table at their start. The node's share was not measured. |
+
+The first and last changes together took a run of 4 s with 256 threads from 113 and 133 tiles/s to 182 and 208, alternated.
+
 ## Costs
 
-- Opens with `O_CREAT` of existing files in one directory run two at a time, until their last lookup. Not measured.
-- Creates that the kernel refuses with `EACCES` keep their permits for up to four round trips, unless their threads make another call.
-- Without call counters nothing changes.
+One node on modest, 64 threads in one directory, two alternated runs on a busy machine. Times are in seconds.
 
-**Tests.** `CreateAdmissionTest`, and `tests/regression/bug_3340_crowded_publishers.py`, in which a file took 4.57 CAWs instead of 3.18 before.
+| opens with `O_CREAT` | before | after |
+| --- | --- | --- |
+| 1,280 of existing files, which now run two at a time until their last lookup | 0.50, 0.65 | 0.58, 0.54 |
+| 1,280 that the kernel refuses with `EACCES`, which the node learns only by polling | 0.41, 0.38 | 0.43, 0.66 |
+
+Without call counters nothing changes.
+
+**Tests.** `CreateAdmissionTest`, and `tests/regression/bug_3340_crowded_publishers.py`. In its first version, a file took 4.57 CAWs instead of 3.18 before the change.

@@ -1,7 +1,6 @@
 #include "testing/load_generator/benchmark.h"
 
 #include <sys/fsuid.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -11,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/descriptor_table.h"
 #include "testing/disk_server/control_client.h"
 #include "testing/local_cluster/fuse_mount.h"
 
@@ -21,14 +21,6 @@ constexpr size_t kMaxListedFailureCount = 20;
 constexpr size_t kMaxAttemptCount = 8;
 // How long after an error a node is the last choice of CallOtherNode().
 constexpr Duration kAvoidancePeriod = std::chrono::seconds(1);
-
-// Each thread holds a descriptor, and the default soft limit is only 1,024.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 Status ApplyClusterDefaults(const LocalCluster& cluster, BenchmarkOptions& options) {
   if (!options.mount_points.empty()) {
@@ -58,7 +50,8 @@ Result<std::unique_ptr<Benchmark>> Benchmark::Create(BenchmarkOptions options) {
   if (options.uid && geteuid() != 0) {
     return MakeError(EPERM, "--uid requires root");
   }
-  RaiseDescriptorLimit();
+  // Each thread holds a descriptor, and the default soft limit is only 1,024.
+  PrepareDescriptorTable();
   std::optional<LocalCluster> cluster;
   if (!options.cluster_directory.empty()) {
     ASSIGN_OR_RETURN(cluster, LocalCluster::Open(options.cluster_directory));

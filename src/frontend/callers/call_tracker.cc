@@ -94,6 +94,20 @@ bool CallTracker::HasTrackedRequest(pid_t thread_id, const CallCounter& counter,
          found->second.reading.event_count == reading.event_count;
 }
 
+Task<> CallTracker::AcquireCreatePermit(pid_t thread_id, const PathHint& hint) {
+  Thread thread = threads_.at(thread_id);
+  if (thread.create_permit) {
+    co_return;
+  }
+  const auto has_call_ended = [this, thread_id, counter = thread.counter] {
+    const std::optional<CallCounter::Reading> reading = counter->ReadCount();
+    return !reading || !HasTrackedRequest(thread_id, *counter, *reading);
+  };
+  thread.create_permit = co_await filesystem_.AdmitCreate(hint, has_call_ended);
+  // CloseIdleCounters may have removed the thread meanwhile.
+  AddThread(thread_id, std::move(thread));
+}
+
 void CallTracker::ReleaseCreatePermit(pid_t thread_id) {
   if (const auto found = threads_.find(thread_id); found != threads_.end()) {
     found->second.create_permit.reset();
@@ -105,7 +119,6 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   if (thread_id == 0 || max_thread_count_ == 0) {
     co_return std::make_shared<TrackedCall>(co_await ReadSystemCall(workers_, thread_id));
   }
-  ReleaseCreatePermit(thread_id);
   const auto found = threads_.find(thread_id);
   const auto inspect = std::bind_front(InspectPathCall, counters_, thread_id,
                                        found != threads_.end() ? found->second.counter : nullptr);
@@ -115,18 +128,15 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   if (const auto reading = inspection.counter ? inspection.counter->ReadCount() : std::nullopt) {
     std::vector<CallerPath> paths = ParsePaths(tracked->call, inspection.paths, directory);
     const std::vector<PathHint> hints = MakeHints(tracked->call, paths);
-    CreatePermit permit;
-    if (hints.size() == 1 && hints[0].open_flags && hints[0].changes_entry &&
-        !HasTrackedRequest(thread_id, *inspection.counter, *reading)) {
-      const auto has_call_ended = [counter = inspection.counter, count = reading->event_count] {
-        return counter->ReadCount().value_or(CallCounter::Reading()).event_count != count;
-      };
-      permit = co_await filesystem_.AdmitCreate(hints[0], has_call_ended);
-    }
+    const bool needs_permit = hints.size() == 1 && hints[0].open_flags && hints[0].changes_entry &&
+                              !HasTrackedRequest(thread_id, *inspection.counter, *reading);
     tracked->counter = inspection.counter;
-    tracked->walk = filesystem_.BeginWalk(caller, hints);
     tracked->prediction.emplace(node_ids_, tracked->call, std::move(paths));
-    AddThread(thread_id, {inspection.counter, tracked, *reading, std::move(permit)});
+    AddThread(thread_id, {inspection.counter, tracked, *reading});
+    if (needs_permit) {
+      co_await AcquireCreatePermit(thread_id, hints[0]);
+    }
+    tracked->walk = filesystem_.BeginWalk(caller, hints);
   }
   co_return tracked;
 }
@@ -135,7 +145,11 @@ void CallTracker::AddThread(pid_t thread_id, Thread thread) {
   if (threads_.size() >= max_thread_count_ && !threads_.contains(thread_id)) {
     threads_.erase(std::next(threads_.begin(), runtime_.GenerateRandom() % threads_.size()));
   }
-  threads_[thread_id] = std::move(thread);
+  Thread& stored = threads_[thread_id];
+  if (!thread.create_permit) {
+    thread.create_permit = std::move(stored.create_permit);
+  }
+  stored = std::move(thread);
   if (!std::exchange(is_closing_counters_, true)) {
     runtime_.Spawn(CloseIdleCounters());
   }
@@ -192,14 +206,6 @@ PathWalkPointer CallTracker::FinishCall(pid_t thread_id) {
       ContinueCall(thread_id, [](RequestPrediction&) { return true; });
   EndCall(thread_id);
   return tracked ? tracked->walk : nullptr;
-}
-
-void CallTracker::RecordLookup(pid_t thread_id, TrackedCall& call, uint64_t node_id,
-                               uint32_t mode) {
-  call.prediction->RecordLookupReply(node_id, mode);
-  if (call.prediction->IsCreationExcluded()) {
-    ReleaseCreatePermit(thread_id);
-  }
 }
 
 void CallTracker::RecordCreation(pid_t thread_id, KernelInode inode) {

@@ -45,11 +45,12 @@ class CallTracker {
   // For the request that performs the call's operation. Ends the call, and returns its walk or
   // null.
   PathWalkPointer FinishCall(pid_t thread_id);
-  // These three record the replies to LOOKUP, CREATE and READLINK. `node_id` is 0 for ENOENT.
-  void RecordLookup(pid_t thread_id, TrackedCall& call, uint64_t node_id, uint32_t mode);
+  // These two precede the replies to CREATE and READLINK.
   void RecordCreation(pid_t thread_id, KernelInode inode);
   void RecordLink(const Credentials& caller, pid_t thread_id, uint64_t node_id,
                   std::string_view target);
+  // Records that the thread's call has created a file, or found one that exists.
+  void ReleaseCreatePermit(pid_t thread_id);
   // Makes the thread's next request count as the first of a system call.
   void EndCall(pid_t thread_id);
 
@@ -62,6 +63,8 @@ class CallTracker {
     TrackedCallPointer call;
     // Taken during the last request of `call`.
     CallCounter::Reading reading;
+    // Outlasts an open(2) that fails with ENOENT. While the thread creates the missing directories,
+    // further threads would only fail too, and queue for the same mkdir(2).
     CreatePermit create_permit;
     bool is_recently_used = true;
   };
@@ -80,7 +83,8 @@ class CallTracker {
   // then hold a directory's lock.
   [[nodiscard]] bool HasTrackedRequest(pid_t thread_id, const CallCounter& counter,
                                        CallCounter::Reading reading) const;
-  void ReleaseCreatePermit(pid_t thread_id);
+  // Waits for a permit unless the thread, which must be in `threads_`, has one.
+  Task<> AcquireCreatePermit(pid_t thread_id, const PathHint& hint);
   void AddThread(pid_t thread_id, Thread thread);
   Task<> CloseIdleCounters();
 

@@ -167,7 +167,6 @@ void RequestPrediction::RecordLookupReply(uint64_t node_id, uint32_t mode) {
   const bool is_name_taken =
       node_id != 0 && is_last && walk.use.creates_name && !walk.use.removes_name;
   if (is_failure || is_name_taken) {
-    is_creation_excluded_ = true;
     for (Walk& other : walks_) {
       other.queries.clear();
     }

@@ -34,8 +34,6 @@ class RequestPrediction {
   bool ConsumeLookup(uint64_t parent_node_id, const std::string& name);
   // Records the reply to the last consumed LOOKUP. `node_id` is 0 for ENOENT.
   void RecordLookupReply(uint64_t node_id, uint32_t mode);
-  // Whether a LOOKUP has shown that the call adds no name.
-  [[nodiscard]] bool IsCreationExcluded() const { return is_creation_excluded_; }
   // Records the reply to a CREATE, which precedes the call's last permission check.
   void RecordCreation(uint64_t node_id);
   // Records the reply to a READLINK. Returns the paths that the call has still to walk, or nothing
@@ -82,7 +80,6 @@ class RequestPrediction {
   std::vector<Walk> walks_;
   // Of the walk that has consumed the last LOOKUP.
   size_t walk_index_ = 0;
-  bool is_creation_excluded_ = false;
 };
 
 }  // namespace diskbound

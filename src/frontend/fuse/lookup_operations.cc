@@ -84,7 +84,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   mount.directory_paths.RecordLookupResult(thread_id, parent, entry.name,
                                            found ? std::optional(found->id) : std::nullopt);
   if (tracked && HasErrorCode(found, ENOENT)) {
-    mount.calls.RecordLookup(thread_id, *tracked, 0, 0);
+    tracked->prediction->RecordLookupReply(0, 0);
   } else if (HasErrorCode(found, ESTALE)) {
     mount.repeated_calls.RecordRepetition(thread_id);
   } else if (IsDamage(found)) {
@@ -108,6 +108,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
   co_await mount.permissions.PrepareReply(KernelPermissions::RequestType::kLookup, thread_id,
                                           node_id, attributes);
   if (S_ISREG(attributes.mode)) {
+    mount.calls.ReleaseCreatePermit(thread_id);
     attributes.size = co_await PrepareReplySize(request, {attributes.id, node_id}, attributes.size);
   }
   attributes.link_count = mount.link_counts.GetReplyLinkCount(attributes);
@@ -116,7 +117,7 @@ Task<Status> Lookup(Request& request, fuse_ino_t parent, std::string name) {
     mount.lookups.FinishLookup(thread_id, node_id);
     mount.directory_paths.RecordMountLookup(thread_id, node_id, mount_key);
     if (tracked) {
-      mount.calls.RecordLookup(thread_id, *tracked, node_id, attributes.mode);
+      tracked->prediction->RecordLookupReply(node_id, attributes.mode);
     }
   }
   co_return Status();

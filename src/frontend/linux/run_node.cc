@@ -2,13 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <asio/signal_set.hpp>
 #include <csignal>
 #include <filesystem>
 
 #include "base/block_cache.h"
+#include "base/descriptor_table.h"
 #include "base/leaving_node.h"
 #include "device/open_device.h"
 #include "frontend/fuse/session.h"
@@ -66,14 +66,6 @@ Status RequireSupportedHost(const MountOptions& options) {
                      fmt::join(failures, "\n"));
   }
   return {};
-}
-
-// A calling thread takes up to five descriptors.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 CallCounterState GetRequestedCounterState(const MountOptions& options) {
@@ -191,7 +183,8 @@ Status JoinAndServe(MountOptions options, EventLog& event_log,
       LockRegistry(superblock.volume_key, options.node_name).ListEndedMountDevices(),
       LogTerminatedMapper);
 
-  RaiseDescriptorLimit();
+  // A calling thread takes up to five descriptors.
+  PrepareDescriptorTable();
   const PerfCallCounters call_counters(GetRequestedCounterState(options));
   if (call_counters.GetState() != CallCounterState::kOn) {
     spdlog::info("{}: {}", kNoCallCountersText, DescribeCallCounterState(call_counters.GetState()));

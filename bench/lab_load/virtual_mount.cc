@@ -12,6 +12,7 @@ namespace {
 
 // The kernel's time for a FUSE request, as measured on mounts.
 constexpr Duration kRequestTime = std::chrono::microseconds(30);
+constexpr int kCreateFlags = O_WRONLY | O_CREAT | O_EXCL;
 
 Duration GetTransferTime(const Options& options, size_t size) {
   return kRequestTime +
@@ -63,6 +64,7 @@ Task<> VirtualMount::Mount() { RequireSuccess(co_await filesystem_.Mount()); }
 
 PathHint VirtualMount::MakeHint(const WalkedPath& path) const {
   PathHint hint = {.directory = filesystem_.GetSuperblock().GetRootInode(),
+                   .open_flags = path.open_flags,
                    .changes_entry = path.changes_entry};
   std::ranges::transform(path.directory.path, std::back_inserter(hint.names), &EntryName::name);
   hint.names.push_back(path.name);
@@ -99,6 +101,41 @@ Task<> VirtualMount::WalkPath(const Directory& directory, PathWalkPointer walk) 
   }
   co_await CheckPermissions(directory.id, walk);
   context.label = label;
+}
+
+Task<std::optional<Directory>> VirtualMount::WalkNames(const Directory& directory,
+                                                       PathWalkPointer walk) {
+  Directory found = {filesystem_.GetSuperblock().GetRootInode()};
+  for (const EntryName& component : directory.path) {
+    co_await CheckPermissions(found.id, walk);
+    found.path.push_back({found.id, component.name});
+    const Result<Attributes> attributes = co_await LookUpEntry(found.path.back(), walk);
+    if (HasErrorCode(attributes, ENOENT)) {
+      co_return std::nullopt;
+    }
+    found.id = RequireSuccess(attributes).id;
+  }
+  co_await CheckPermissions(found.id, walk);
+  co_return found;
+}
+
+Task<Directory> VirtualMount::CreateDirectoryRecursively(Directory directory) {
+  const std::string name = directory.path.back().name;
+  directory.path.pop_back();
+  for (;; co_await CreateDirectoryRecursively(directory)) {
+    const PathWalkPointer walk = BeginWalk({{directory, name, /*changes_entry=*/true}});
+    if (std::optional<Directory> parent = co_await WalkNames(directory, walk)) {
+      const Semaphore::Permit lock = co_await LockDirectory(parent->id);
+      std::ignore = co_await LookUpEntry({parent->id, name}, walk);
+      co_return co_await CreateDirectory(std::move(*parent), name);
+    }
+  }
+}
+
+Task<Directory> VirtualMount::CreateMissingDirectories(Directory directory) {
+  (co_await GetCallContext()).label = "mkdir";
+  std::optional<Directory> found = co_await WalkNames(directory, BeginWalk({{directory, "."}}));
+  co_return found ? std::move(*found) : co_await CreateDirectoryRecursively(std::move(directory));
 }
 
 Task<Semaphore::Permit> VirtualMount::LockDirectory(InodeId id) {
@@ -141,7 +178,8 @@ Task<StepDurations> VirtualMount::PublishFile(FileRecord file, const Directory& 
   };
   CallContext& context = co_await GetCallContext();
   context.label = "create";
-  const WalkedPath created_path = {temporary_directory, source.name, /*changes_entry=*/true};
+  const WalkedPath created_path = {temporary_directory, source.name, /*changes_entry=*/true,
+                                   kCreateFlags};
   CreatePermit permit =
       co_await filesystem_.AdmitCreate(MakeHint(created_path), /*has_call_ended=*/nullptr);
   end_step();

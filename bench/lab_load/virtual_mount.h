@@ -59,6 +59,9 @@ class VirtualMount final : private Host {
   void KillNode() { link_.Disconnect(); }
   // Succeeds if the directory exists.
   Task<Directory> CreateDirectory(Directory parent, std::string name);
+  // Returns `directory`, of which only the names are known. If an open in it fails, creates it and
+  // its missing ancestors first.
+  Task<Directory> CreateMissingDirectories(Directory directory);
   // Creates `temporary_name` in `temporary_directory`, writes, syncs and renames it. Adds the bytes
   // to `written_size` as it writes them.
   Task<StepDurations> PublishFile(FileRecord file, const Directory& temporary_directory,
@@ -75,6 +78,7 @@ class VirtualMount final : private Host {
     const Directory& directory;
     std::string name;
     bool changes_entry = false;
+    std::optional<int> open_flags{};
   };
 
   [[nodiscard]] ProcessIdentity GetIdentity() const override {
@@ -88,6 +92,10 @@ class VirtualMount final : private Host {
   Task<Result<Attributes>> LookUpEntry(EntryName entry, PathWalkPointer walk = nullptr);
   Task<> CheckPermissions(InodeId directory, PathWalkPointer walk);
   Task<> WalkPath(const Directory& directory, PathWalkPointer walk);
+  // Like WalkPath, with only the names of `directory`. Returns nothing if one of them is missing.
+  Task<std::optional<Directory>> WalkNames(const Directory& directory, PathWalkPointer walk);
+  // Calls mkdir(2) for the names of `directory`, and after ENOENT first for its parent.
+  Task<Directory> CreateDirectoryRecursively(Directory directory);
   Task<Semaphore::Permit> LockDirectory(InodeId id);
   Task<> WriteFile(const FileRecord& file, FileHandle handle, uint64_t& written_size);
 

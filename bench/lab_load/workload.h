@@ -59,6 +59,8 @@ class Workload {
   FileRecord PlanTile();
   // Creates a sibling of `current_directories_[index]`, which takes its index.
   Task<> ReplaceDirectory(size_t index);
+  // Sets the ids in `directory`, which is one of `tile_directories_`.
+  Task<> CreateLazyDirectory(LoadNode& node, const Directory& directory);
   Task<StepDurations> PublishFile(LoadNode& node, FileRecord file);
   Task<StepDurations> PublishTile(LoadNode& node, FileRecord file);
   Task<> VerifyScene(VirtualMount& mount, FileRecord file);

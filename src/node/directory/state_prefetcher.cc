@@ -13,14 +13,14 @@ Task<> RunPrefetch(RecordReader& reader, InodeId directory,
 
 }  // namespace
 
-void StatePrefetcher::StartPrefetch(TransactionRunner& runner, InodeId directory) {
+void StatePrefetcher::StartPrefetch(TransactionRunner& runner, InodeId directory, bool is_eager) {
   const std::optional<DirectoryState> state = FindCachedState(runner.GetReader(), directory);
-  if (runner.GetVolume().IsCongested() ||
-      (state && !AreTimesDue(*state, runner.GetRuntime().GetWallTime()))) {
+  if ((!getenv("NOCONG") && runner.GetVolume().IsCongested()) ||
+      (state && !is_eager && !AreTimesDue(*state, runner.GetRuntime().GetWallTime()))) {
     return;
   }
   const PrefetchPointer& prefetch =
-      prefetches_.Insert(directory, std::make_shared<Prefetch>(runner.GetRuntime()));
+      prefetches_.Insert(directory, std::make_shared<Prefetch>(runner.GetRuntime(), is_eager));
   runner.GetTasks().Spawn(RunPrefetch(runner.GetReader(), directory, prefetch));
 }
 

@@ -10,16 +10,20 @@ namespace diskbound {
 class StatePrefetcher {
  public:
   struct Prefetch {
-    explicit Prefetch(Runtime& runtime) : start_time(runtime.Now()), finished(runtime) {}
+    Prefetch(Runtime& runtime, bool eager)
+        : start_time(runtime.Now()), is_eager(eager), finished(runtime) {}
 
     const Instant start_time;
+    // The change may also advance times that are not due.
+    const bool is_eager;
     // Set once the reader's cache has the result, unless the read has failed.
     Event finished;
   };
   using PrefetchPointer = std::shared_ptr<Prefetch>;
 
-  // Does nothing if the cached times of `directory` are not due, or if the device is congested.
-  void StartPrefetch(TransactionRunner& runner, InodeId directory);
+  // Does nothing if the device is congested or, unless `is_eager`, if the cached times of
+  // `directory` are not due.
+  void StartPrefetch(TransactionRunner& runner, InodeId directory, bool is_eager);
   // Returns null unless a prefetch for `directory` has started within the last few round trips.
   PrefetchPointer TakePrefetch(const Volume& volume, InodeId directory);
 

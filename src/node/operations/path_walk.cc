@@ -18,9 +18,9 @@ bool IsSameVersion(const RecordVersionPointer& first, const RecordVersionPointer
   return first && second && first->HasSameValue(*second);
 }
 
-// The lookup checks again, and loads an ACL.
-bool MaySearch(const Credentials& caller, const Inode& directory) {
-  const Status status = CheckDirectory(caller, directory, X_OK);
+// The lookup checks again, and loads an ACL or an unknown `directory`.
+bool MaySearch(const Credentials& caller, const std::optional<Inode>& directory) {
+  const Status status = directory ? CheckDirectory(caller, *directory, X_OK) : Status();
   return status || HasErrorKind(status, ErrorKind::kAclNotLoaded);
 }
 
@@ -59,48 +59,52 @@ Task<bool> PathWalk::WaitForRead(BackgroundRead& read) {
 }
 
 template <typename Value>
-PathWalk::ReadPointer<Value> PathWalk::StartRead(Session& session, Task<Result<Value>> task) {
-  auto read = std::make_shared<PendingRead<Value>>(node_.volume.GetRuntime(), min_time_);
+PathWalk::ReadPointer<Value> PathWalk::StartRead(Session& session, uint64_t issue_time,
+                                                 Task<Result<Value>> task) {
+  auto read = std::make_shared<PendingRead<Value>>(node_.volume.GetRuntime(), issue_time);
   reads_.push_back(read);
   session.GetChannel().GetTasks().Spawn(RunRead<Value>(read, std::move(task)));
   return read;
 }
 
 Task<Result<PathWalk::LookupResult>> PathWalk::ReadEntry(Node& node, Session& session,
-                                                         EntryName entry,
-                                                         std::optional<KeyKind> key_kind) {
+                                                         LookupRequest request) {
   const Credentials root;
-  LookupVersions versions;
-  InodeId keyed_id;
-  std::optional<StoredKey> stored_key;
-  const auto store_key = [&](const DirectoryEntry& target) {
-    if (!key_kind || target.type != DT_REG) {
-      return;
-    }
-    const Key key = {target.inode, *key_kind};
-    stored_key = node.keys.FindStoredKey(session, key);
-    if (!stored_key && std::exchange(keyed_id, target.inode) != target.inode) {
-      session.GetChannel().GetTasks().Spawn(StoreKey(node, session, key));
+  LookupResult result;
+  InodeId handled_id;
+  const auto handle_entry = [&](const DirectoryEntry& target) {
+    const bool is_new = std::exchange(handled_id, target.inode) != target.inode;
+    if (target.type == DT_REG && request.key_kind) {
+      const Key key = {target.inode, *request.key_kind};
+      result.key = node.keys.FindStoredKey(session, key);
+      if (!result.key && is_new) {
+        session.GetChannel().GetTasks().Spawn(StoreKey(node, session, key));
+      }
+    } else if (target.type == DT_DIR && is_new) {
+      const bool was_cached = target.inode == request.cached_id;
+      result.entry_time = was_cached ? request.issue_time : node.reader.AdvanceClock();
+      if (!was_cached && request.handle_directory) {
+        request.handle_directory(target.inode, result.entry_time);
+      }
     }
   };
   const Result<Attributes> found =
-      co_await LookUpEntry(node, session, root, entry, &versions, store_key);
-  if (HasErrorCode(found, ENOENT) && versions.leaf) {
-    co_return LookupResult{std::nullopt, versions, std::nullopt};
+      co_await LookUpEntry(node, session, root, request.entry, &result.versions, handle_entry);
+  if (HasErrorCode(found, ENOENT) && result.versions.leaf) {
+    co_return LookupResult{.versions = result.versions};
   }
-  CO_RETURN_IF_ERROR(found);
-  co_return LookupResult{*found, versions, std::move(stored_key)};
+  CO_ASSIGN_OR_RETURN(result.attributes, found);
+  co_return result;
 }
 
-std::optional<KeyKind> PathWalk::GetOpenKeyKind(const EntryName& entry) const {
-  return entry.name == opened_name_ ? std::optional(open_key_kind_) : std::nullopt;
-}
-
-LookupVersions PathWalk::FindCachedVersions(const EntryName& entry) {
+PathWalk::LookupRequest PathWalk::MakeRequest(const EntryName& entry, uint64_t issue_time,
+                                              LookupVersions& cached) {
   const Leaf leaf = node_.trie.FindCachedLeaf(entry.directory, entry.name);
   const DirectoryEntry* const found = leaf.Find(entry.name);
-  return {leaf.version,
-          found != nullptr ? node_.reader.FindCachedRecord(found->inode.GetAddress()) : nullptr};
+  cached = {leaf.version,
+            found != nullptr ? node_.reader.FindCachedRecord(found->inode.GetAddress()) : nullptr};
+  return {entry, issue_time, found != nullptr && found->type == DT_DIR ? found->inode : InodeId(),
+          entry.name == opened_name_ ? std::optional(open_key_kind_) : std::nullopt};
 }
 
 void PathWalk::Prefetch(Session& session, const Credentials& caller,
@@ -114,7 +118,6 @@ void PathWalk::Prefetch(Session& session, const Credentials& caller,
 }
 
 void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint) {
-  constexpr size_t kMaxLookupCount = 16;
   if (hint.open_flags && NeedsKeyAtOnce(*hint.open_flags) && !hint.names.empty()) {
     opened_name_ = hint.names.back();
     open_key_kind_ =
@@ -122,9 +125,9 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
   }
   if (hint.changes_entry && !hint.names.empty()) {
     changed_name_ = hint.names.back();
+    creates_file_ = hint.open_flags.has_value();
   }
-  InodeId id = hint.directory;
-  DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
+  const InodeId id = hint.directory;
   std::span<const std::string> names = hint.names;
   if (hint.may_have_prefix) {
     const auto first_known = std::ranges::find_if(names, [&](const std::string& name) {
@@ -134,15 +137,24 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
     names = first_known != names.end() ? std::span(first_known, names.end())
                                        : names.first(names.size() == 1 ? 1 : 0);
   }
-  for (const std::string& name : names) {
+  PrefetchNames(session, caller, id, names, hint.needs_attributes && !hint.names.empty(),
+                min_time_);
+}
+
+void PathWalk::PrefetchNames(Session& session, const Credentials& caller, InodeId id,
+                             std::span<const std::string> names, bool needs_attributes,
+                             uint64_t issue_time) {
+  constexpr size_t kMaxLookupCount = 16;
+  DirectoryKeyPointer key = node_.directory_keys.FindKey(id);
+  for (size_t index = 0; index < names.size(); ++index) {
+    const std::string& name = names[index];
     const std::optional<Inode> directory = key ? key->inode : node_.FindCachedInode(id);
     if (directory && (name == "." || name == "..")) {
       id = name == "." ? id : directory->parent;
       key = node_.directory_keys.FindKey(id);
       continue;
     }
-    if (!directory || !MaySearch(caller, *directory) || !CheckName(name) ||
-        lookups_.size() == kMaxLookupCount) {
+    if ((getenv("NOC") && !directory) || !MaySearch(caller, directory) || !CheckName(name) || lookups_.size() == kMaxLookupCount) {
       return;
     }
     const EntryName entry = {id, name};
@@ -153,24 +165,52 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
       continue;
     }
     PrepareChange(session, entry);
-    const auto duplicate = std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
-      return lookup.entry.directory == id && lookup.entry.name == name;
-    });
-    lookups_.push_back(
-        {entry, FindCachedVersions(entry),
-         duplicate != lookups_.end()
-             ? duplicate->read
-             : StartRead(session, ReadEntry(node_, session, entry, GetOpenKeyKind(entry)))});
-    const std::optional<DirectoryEntry> cached = node_.trie.FindCachedEntry(id, name);
-    if (!cached) {
+    PendingLookup lookup = {entry};
+    LookupRequest request = MakeRequest(entry, issue_time, lookup.previous);
+    const InodeId cached_id = request.cached_id;
+    if (const auto duplicate = FindLookup(entry); duplicate != lookups_.end()) {
+      lookup = *duplicate;
+    } else {
+      if (!getenv("NOC") && index + 1 < names.size()) {
+        request.handle_directory =
+            MakeContinuation(session, caller, id, names.subspan(index + 1), needs_attributes);
+      }
+      lookup.read = StartRead(session, issue_time, ReadEntry(node_, session, std::move(request)));
+    }
+    lookups_.push_back(std::move(lookup));
+    if (cached_id == InodeId()) {
       return;
     }
-    id = cached->inode;
+    id = cached_id;
   }
-  if (key && hint.needs_attributes && !hint.names.empty()) {
+  if (key && needs_attributes) {
     target_key_ = key;
-    target_attributes_ = StartRead(session, ReadDirectoryAttributes(node_, session, id));
+    target_attributes_ =
+        StartRead(session, issue_time, ReadDirectoryAttributes(node_, session, id));
   }
+}
+
+std::function<void(InodeId, uint64_t)> PathWalk::MakeContinuation(
+    Session& session, const Credentials& caller, InodeId parent, std::span<const std::string> names,
+    bool needs_attributes) {
+  // The callbacks of `caller` are valid only during its request.
+  return [weak_walk = weak_from_this(), &session, uid = caller.uid, gid = caller.gid, parent,
+          names = std::vector(names.begin(), names.end()),
+          needs_attributes](InodeId id, uint64_t entry_time) {
+    const PathWalkPointer walk = weak_walk.lock();
+    const Credentials plain_caller = {.uid = uid, .gid = gid};
+    if (walk && !session.IsRevoked() &&
+        MaySearch(plain_caller, walk->node_.FindCachedInode(parent))) {
+      CountBranch("walk.prefetch_continued");
+      walk->PrefetchNames(session, plain_caller, id, names, needs_attributes, entry_time);
+    }
+  };
+}
+
+std::vector<PathWalk::PendingLookup>::iterator PathWalk::FindLookup(const EntryName& entry) {
+  return std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
+    return lookup.entry.directory == entry.directory && lookup.entry.name == entry.name;
+  });
 }
 
 void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
@@ -178,7 +218,8 @@ void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
     return;
   }
   changed_name_.clear();
-  node_.trie.GetStatePrefetcher().StartPrefetch(session.GetRunner(), entry.directory);
+  const bool is_eager = !getenv("NOA") && creates_file_ && node_.trie.GetSpareCapacity().IsAvailable(node_.volume);
+  node_.trie.GetStatePrefetcher().StartPrefetch(session.GetRunner(), entry.directory, is_eager);
   if (node_.rename_predictor.ExpectsRename(entry.name)) {
     node_.directory_keys.RecordExpectedCreate(entry.directory);
   }
@@ -186,7 +227,7 @@ void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
 
 void PathWalk::StartConfirmation(Session& session) {
   if (!confirmation_ || confirmation_->issue_time < min_time_) {
-    confirmation_ = StartRead(session, session.ConfirmJournal());
+    confirmation_ = StartRead(session, min_time_, session.ConfirmJournal());
   }
 }
 
@@ -278,9 +319,7 @@ Task<Result<Inode>> PathWalk::ReadPermissions(Session& session, InodeId id) {
 
 Task<std::optional<PathWalk::PendingLookup>> PathWalk::TakePrefetchedLookup(
     const EntryName& entry) {
-  const auto found = std::ranges::find_if(lookups_, [&](const PendingLookup& lookup) {
-    return lookup.entry.directory == entry.directory && lookup.entry.name == entry.name;
-  });
+  const auto found = FindLookup(entry);
   if (found == lookups_.end()) {
     co_return std::nullopt;
   }
@@ -310,13 +349,18 @@ Result<Attributes> PathWalk::RecordLookup(const LookupVersions& previous,
   const InodeId id = result.attributes->id;
   const LookupVersions& versions = result.versions;
   const bool is_leaf_unchanged = IsSameVersion(previous.leaf, versions.leaf);
-  if (!S_ISREG(result.attributes->mode)) {
+  const bool is_initial = !getenv("NOI") && versions.inode && versions.inode->address == id.GetAddress() &&
+                          versions.inode->IsInitial();
+  if (is_initial) {
+    CountBranch("walk.initial_directory");
+    min_time_ = std::max(min_time_, result.entry_time);
+  } else if (!S_ISREG(result.attributes->mode)) {
     min_time_ = is_leaf_unchanged && IsSameVersion(previous.inode, versions.inode)
                     ? std::max(min_time_, issue_time)
                     : node_.reader.AdvanceClock();
   }
   // An inode that was read beside a changed leaf can be older than its entry.
-  const bool is_ordered = is_leaf_unchanged || versions.is_inode_read_after_leaf;
+  const bool is_ordered = is_initial || is_leaf_unchanged || versions.is_inode_read_after_leaf;
   inodes_[id] = {is_ordered ? versions.inode : nullptr, issue_time, std::max(min_time_, issue_time),
                  result.key};
   return *result.attributes;
@@ -340,10 +384,11 @@ Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& c
     co_return MakeAttributes(key->id, key->inode);
   }
   PrepareChange(session, entry);
-  const LookupVersions previous = FindCachedVersions(entry);
   const uint64_t issue_time = node_.reader.AdvanceClock();
+  LookupVersions previous;
+  LookupRequest request = MakeRequest(entry, issue_time, previous);
   CO_ASSIGN_OR_RETURN(const LookupResult result,
-                      co_await ReadEntry(node_, session, entry, GetOpenKeyKind(entry)));
+                      co_await ReadEntry(node_, session, std::move(request)));
   co_return RecordLookup(previous, result, issue_time);
 }
 

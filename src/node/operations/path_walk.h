@@ -10,11 +10,12 @@ namespace diskbound {
 //       read that has found this node's journal open, if a directory key covers it.
 //   W2  `min_time_` starts within the system call, and advances to a time at which the node had
 //       each directory or symbolic link that it has reported. So no answer is older than a
-//       previous component's.
+//       previous component's. A directory whose inode is the initial one has neither changed nor
+//       moved, so the node has had it since it first saw its entry.
 //   W3  It is the latest version that this node has seen, because the kernel applies it to the
 //       dentries and inodes that other threads use.
 // spec/path_walk.pml is the model. The methods must not run concurrently.
-class PathWalk {
+class PathWalk : public std::enable_shared_from_this<PathWalk> {
  public:
   explicit PathWalk(Node& node) : node_(node), min_time_(node.reader.AdvanceClock()) {}
   PathWalk(const PathWalk&) = delete;
@@ -65,6 +66,18 @@ class PathWalk {
     LookupVersions versions;
     // The key for the file's open, if it was stored before the inode's read.
     std::optional<StoredKey> key;
+    // A time at which the node had seen the entry, before it read the inode.
+    uint64_t entry_time = 0;
+  };
+  struct LookupRequest {
+    EntryName entry;
+    uint64_t issue_time = 0;
+    // The directory that the cached entry named at `issue_time`, or zero.
+    InodeId cached_id;
+    // The key to store if the target is a regular file.
+    std::optional<KeyKind> key_kind;
+    // If the target is another directory than `cached_id`, this gets it and the `entry_time`.
+    std::function<void(InodeId, uint64_t)> handle_directory{};
   };
   struct PendingLookup {
     EntryName entry;
@@ -82,17 +95,27 @@ class PathWalk {
   };
 
   template <typename Value>
-  ReadPointer<Value> StartRead(Session& session, Task<Result<Value>> task);
+  ReadPointer<Value> StartRead(Session& session, uint64_t issue_time, Task<Result<Value>> task);
   template <typename Value>
   static Task<> RunRead(ReadPointer<Value> read, Task<Result<Value>> task);
   // Returns false if the current call is cancelled first.
   static Task<bool> WaitForRead(BackgroundRead& read);
-  // Checks no permission. With `key_kind`, also starts to store that key of a regular file.
-  static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, EntryName entry,
-                                              std::optional<KeyKind> key_kind);
-  [[nodiscard]] std::optional<KeyKind> GetOpenKeyKind(const EntryName& entry) const;
-  LookupVersions FindCachedVersions(const EntryName& entry);
+  // Checks no permission.
+  static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, LookupRequest request);
+  // Sets `cached` to the versions that the cache has for `entry`.
+  LookupRequest MakeRequest(const EntryName& entry, uint64_t issue_time, LookupVersions& cached);
   void PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint);
+  // Follows `names` from the directory `id` through keys and cached entries. `issue_time` must not
+  // precede the caching of those entries.
+  void PrefetchNames(Session& session, const Credentials& caller, InodeId id,
+                     std::span<const std::string> names, bool needs_attributes,
+                     uint64_t issue_time);
+  // Returns a LookupRequest::handle_directory that prefetches `names` below an entry of `parent`.
+  std::function<void(InodeId, uint64_t)> MakeContinuation(Session& session,
+                                                          const Credentials& caller, InodeId parent,
+                                                          std::span<const std::string> names,
+                                                          bool needs_attributes);
+  std::vector<PendingLookup>::iterator FindLookup(const EntryName& entry);
   // If the call changes `entry`, issues the commands that shorten that change, beside the lookup.
   void PrepareChange(Session& session, const EntryName& entry);
   // Does nothing if `confirmation_` satisfies rule W1.
@@ -118,6 +141,7 @@ class PathWalk {
   KeyKind open_key_kind_ = KeyKind::kOpen;
   // Likewise for a name that the call adds or removes, until PrepareChange.
   std::string changed_name_;
+  bool creates_file_ = false;
   // The prefetched attributes of the directory of `target_key_`.
   ReadPointer<Attributes> target_attributes_;
   DirectoryKeyPointer target_key_;

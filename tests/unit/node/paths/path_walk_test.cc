@@ -37,6 +37,19 @@ class PathWalkTest : public DirectoryKeyFixture {
     }
     co_return current;
   }
+  // Returns the serial round trips of a walk of `names` by `first_`, which must end with `error`.
+  int CountWalkRoundTrips(const std::vector<std::string>& names, int error = 0) {
+    InterceptFirst([](const LunCommand& /*command*/, CommandPlan& plan) { plan.is_held = true; });
+    BeginWalk(names);
+    const auto result = world_.Start(process_, WalkPath(names));
+    int count = 0;
+    for (; !world_.RunUntil([&] { return result->has_value(); }, 20ms); ++count) {
+      lun_.ReleaseHeldCommands();
+    }
+    ReleaseCommands();
+    EXPECT_EQ(result->value() ? 0 : result->value().error().code, error);
+    return count;
+  }
   std::optional<uint64_t> GetSizeAtOpen(InodeId id) {
     return first_.GetSizeAtOpen(
         Run(first_.Open(user_, id, O_RDONLY, /*is_execution=*/false, walk_)).value());
@@ -64,6 +77,23 @@ TEST_P(PathWalkTest, KnownPathTakesOneRoundTrip) {
   EXPECT_EQ(result->value().value().id, id);
   const auto attributes = world_.Start(process_, first_.GetAttributes(id, walk_));
   EXPECT_TRUE(world_.RunUntil([&] { return attributes->has_value(); }, 1s));
+}
+
+TEST_P(PathWalkTest, UnknownPathTakesOneRoundTripPerComponent) {
+  MakeDirectory({MakeDirectory({inner_, "third"}), "fourth"});
+  // Caches the root and the journal of `second_`.
+  ASSERT_EQ(RunForErrno(SendLookup(MakeName("absent"))), ENOENT);
+  EXPECT_EQ(CountWalkRoundTrips({"outer", "inner", "third", "fourth", "absent"}, ENOENT), 4);
+}
+
+TEST_P(PathWalkTest, NewSiblingOfAComponentCostsNoFurtherRoundTrip) {
+  const InodeId id = MakeDirectory({inner_, "third"});
+  ASSERT_OK(Run(WalkPath({"outer", "inner", "third"})));
+  MakeDirectory({outer_, "sibling"});
+  // Caches the journal of `second_`, but not the leaf of `outer_`.
+  MakeDirectory({id, "fourth"});
+  ASSERT_OK(Run(SendLookup({id, "fourth"})));
+  EXPECT_EQ(CountWalkRoundTrips({"outer", "inner", "third"}), 1);
 }
 
 TEST_P(PathWalkTest, WalkStoresTheKeyOfItsOpen) {
@@ -153,6 +183,46 @@ TEST_P(PathWalkTest, PrefetchIsNotOlderThanItsParent) {
   // The directory is never both searchable and the parent of the file.
   ASSERT_OK(Run(second_.Unlink(root_, {outer_, "file"})));
   ASSERT_OK(Run(ChangeAttributes(second_, outer_, {.mode = 0755})));
+  ReleaseCommands();
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 1s));
+  EXPECT_TRUE(HasErrorCode(result->value(), ENOENT));
+}
+
+TEST_P(PathWalkTest, PrefetchIsNotOlderThanTheEntryOfAnInitialDirectory) {
+  ASSERT_OK(Run(second_.MakeNode(root_, {inner_, "file"}, S_IFREG | 0644)));
+  ASSERT_OK(Run(WalkPath({"outer", "inner", "file"})));
+  InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == outer_name_.directory.GetAddress(kRootBucketIndex).sector;
+  });
+  // A link in "new" could lead to the file, which the walk prefetches before "new" exists.
+  const std::array<PathHint, 2> hints = {{{inner_, {"file"}}, {outer_name_.directory, {"new"}}}};
+  walk_ = first_.BeginWalk(user_, hints);
+  const auto result = world_.Start(process_, WalkPath({"new"}));
+  world_.RunFor(100ms);
+  ASSERT_OK(Run(second_.Rename(root_, {inner_, "file"}, {inner_, "other"}, RenameMode::kReplace)));
+  MakeDirectory(MakeName("new"));
+  ReleaseCommands();
+  ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 1s));
+  ASSERT_OK(result->value());
+  EXPECT_EQ(RunForErrno(first_.Lookup(user_, {inner_, "file"}, walk_)), ENOENT);
+}
+
+TEST_P(PathWalkTest, ChangedDirectoryIsNotTakenForAnInitialOne) {
+  ASSERT_OK(Run(second_.MakeNode(root_, {outer_, "file"}, S_IFREG | 0644)));
+  ASSERT_OK(Run(ChangeAttributes(second_, outer_, {.mode = 0700})));
+  InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == outer_.GetAddress().sector;
+  });
+  // The cache has nothing about the directory, so its leaf is read beside its inode.
+  BeginWalk({"outer", "file"});
+  const auto result = world_.Start(process_, WalkPath({"outer", "file"}));
+  world_.RunFor(100ms);
+  ASSERT_OK(Run(second_.Unlink(root_, {outer_, "file"})));
+  // The inode gets its initial mode, and equal times.
+  ASSERT_OK(Run(ChangeAttributes(second_, outer_,
+                                 {.mode = 0777,
+                                  .access_time = AttributeChanges::kNow,
+                                  .modification_time = AttributeChanges::kNow})));
   ReleaseCommands();
   ASSERT_TRUE(world_.RunUntil([&] { return result->has_value(); }, 1s));
   EXPECT_TRUE(HasErrorCode(result->value(), ENOENT));

@@ -61,19 +61,29 @@ void PrintStepLatencies(std::vector<TileLatency> tiles) {
     return;
   }
   std::ranges::sort(tiles, {}, &TileLatency::total);
+  const auto print_mean_steps = [](std::span<const TileLatency> selected) {
+    for (size_t step = 0; step < kStepNames.size(); ++step) {
+      Duration sum{};
+      for (const TileLatency& tile : selected) {
+        sum += tile.steps[step];
+      }
+      fmt::print(" {}={:.1f}", kStepNames[step], GetRatio(GetMilliseconds(sum), selected.size()));
+    }
+    fmt::print("\n");
+  };
   for (const size_t percent : {50, 99}) {
     const size_t center = (tiles.size() - 1) * percent / 100;
     const size_t radius = tiles.size() / 200;
     fmt::print("  p{}={:.1f}", percent, GetMilliseconds(tiles[center].total));
-    for (size_t step = 0; step < kStepNames.size(); ++step) {
-      Duration sum{};
-      for (const TileLatency& tile : std::span(tiles).subspan(center - radius, 2 * radius + 1)) {
-        sum += tile.steps[step];
-      }
-      fmt::print(" {}={:.1f}", kStepNames[step], GetRatio(GetMilliseconds(sum), 2 * radius + 1));
-    }
-    fmt::print("\n");
+    print_mean_steps(std::span(tiles).subspan(center - radius, 2 * radius + 1));
   }
+  // The percentiles move in steps of one round trip.
+  Duration total{};
+  for (const TileLatency& tile : tiles) {
+    total += tile.total;
+  }
+  fmt::print("  mean={:.2f}", GetRatio(GetMilliseconds(total), tiles.size()));
+  print_mean_steps(tiles);
 }
 
 void PrintAccounting(const LoadStatistics& load, const LunStatistics& lun, double seconds) {

@@ -246,6 +246,15 @@ Task<> Workload::PublishFile(Client& client) {
   if (target.name == temporary.name || random_.GenerateBool(0.1)) {
     target = generator_.ChooseEntry(0.5);
   }
+  // The kernel looks both names up, which the file's deferred intents may answer.
+  for (const EntryName& entry : std::array{temporary, target}) {
+    const PathHint hint = {.directory = entry.directory, .names = {entry.name}};
+    const Operation lookup = {.type = kLookup, .entry = entry};
+    if (const PathWalkPointer walk =
+            random_.GenerateBool(0.5) ? cluster_.BeginWalk(client.node_index, 0, hint) : nullptr) {
+      co_await cluster_.Execute(client.node_index, lookup, walk);
+    }
+  }
   co_await Execute(client, {.type = kRename, .entry = temporary, .target = target});
   co_await CloseFile(client, client.openers.size() - 1);
 }

@@ -26,10 +26,9 @@ Task<Result<DirectoryState>> ObserveDirectory(TransactionRunner& runner, InodeId
 
 // Makes `transaction` advance observed or old times, atomically with its other changes. It reads
 // them once its intents are on the device, so a listing after any observation that it misses waits
-// for the change. If `prefetch`, which may be null, has found them due, that read is unnecessary.
-// With `cleans_up`, ScheduleIntentCleanup applies to the intent on the times.
+// for the change. If `prefetch`, which may be null, says to advance them, that read is omitted.
 void ScheduleTimeUpdate(TransactionRunner& runner, Transaction& transaction, InodeId directory,
-                        StatePrefetcher::PrefetchPointer prefetch, bool cleans_up);
+                        StatePrefetcher::PrefetchPointer prefetch);
 
 // A directory reports the later of the change times of its inode and its DirectoryState. This reads
 // the latter beside the intents of a change of the inode, and repeats that if its time is too

@@ -67,8 +67,7 @@ class EntryEditor {
   [[nodiscard]] size_t GetMaxLeafSize() const;
   // Whether `body` can replace the leaf of `edited` without a split.
   [[nodiscard]] bool FitsInLeaf(const EditedLeaf& edited, const Bytes& body) const;
-  // With `cleans_up`, calls ScheduleIntentCleanup.
-  Task<Status> WriteLeaf(const EditedLeaf& edited, bool cleans_up);
+  Task<Status> WriteLeaf(const EditedLeaf& edited);
   // Writes a block of children for `entries`, and returns the body of their parent at `depth`.
   Task<Result<Bytes>> Split(const std::vector<DirectoryEntry>& entries, size_t depth);
 

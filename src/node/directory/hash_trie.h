@@ -3,7 +3,6 @@
 
 #include "base/limits.h"
 #include "format/name_hash.h"
-#include "node/directory/spare_capacity.h"
 #include "node/directory/writer_pause.h"
 #include "node/transaction/record_reader.h"
 
@@ -42,7 +41,6 @@ class HashTrie {
 
   PauseWatcher& GetPauseWatcher() { return pause_watcher_; }
   StatePrefetcher& GetStatePrefetcher() { return state_prefetcher_; }
-  SpareCapacity& GetSpareCapacity() { return spare_capacity_; }
 
   // Returns the leaf that holds or would hold `name`; with `allows_cached`, possibly from the
   // cache. Fails with ENOENT if the directory has been removed.
@@ -92,7 +90,6 @@ class HashTrie {
   BoundedCache<SectorNumber, CachedInterior> interiors_{kInteriorBucketCacheSize};
   PauseWatcher pause_watcher_;
   StatePrefetcher state_prefetcher_;
-  SpareCapacity spare_capacity_;
   // Of two to four large directories.
   BoundedCache<InodeId, std::shared_ptr<const ListingPass>> last_passes_{2};
 };

@@ -13,14 +13,28 @@ Task<> RunPrefetch(RecordReader& reader, InodeId directory,
 
 }  // namespace
 
-void StatePrefetcher::StartPrefetch(TransactionRunner& runner, InodeId directory, bool is_eager) {
+bool StatePrefetcher::Prefetch::ShouldAdvance(const Volume& volume,
+                                              const DirectoryState& state) const {
+  return is_eager || AreTimesDue(state, volume.GetRuntime().GetWallTime());
+}
+
+void StatePrefetcher::StartPrefetch(TransactionRunner& runner, InodeId directory) {
+  // A thread without pauses starts a change every three to six round trips.
+  constexpr int kMinIdleRoundTrips = 8;
+  // Newer cached times mean a directory in frequent use. There, each intent on the times would make
+  // many changes of peers read one more journal.
+  constexpr Duration kMinEagerAge = std::chrono::seconds(2);
+  Runtime& runtime = runner.GetRuntime();
+  const Duration idle_time = runtime.Now() - std::exchange(last_change_time_, runtime.Now());
+  const int64_t wall_time = runtime.GetWallTime();
   const std::optional<DirectoryState> state = FindCachedState(runner.GetReader(), directory);
-  if ((!getenv("NOCONG") && runner.GetVolume().IsCongested()) ||
-      (state && !is_eager && !AreTimesDue(*state, runner.GetRuntime().GetWallTime()))) {
+  if (runner.GetVolume().IsCongested() || (state && !AreTimesDue(*state, wall_time))) {
     return;
   }
+  const bool is_eager = idle_time >= runner.GetVolume().GetLatency() * kMinIdleRoundTrips &&
+                        (!state || state->change_time <= wall_time - kMinEagerAge.count());
   const PrefetchPointer& prefetch =
-      prefetches_.Insert(directory, std::make_shared<Prefetch>(runner.GetRuntime(), is_eager));
+      prefetches_.Insert(directory, std::make_shared<Prefetch>(runtime, is_eager));
   runner.GetTasks().Spawn(RunPrefetch(runner.GetReader(), directory, prefetch));
 }
 

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/coverage.h"
+#include "format/deferred_intents.h"
 #include "node/api/filesystem.h"
 #include "node/inode/inode_state.h"
 #include "node/inode/permissions.h"
@@ -27,6 +28,16 @@ bool MaySearch(const Credentials& caller, const std::optional<Inode>& directory)
 // Without a reference, the key stays in the table until the next write of its row.
 Task<> StoreKey(Node& node, Session& session, Key key) {
   std::ignore = co_await node.keys.Acquire(session, key);
+}
+
+// Like Session::ConfirmJournal, and returns the last deferred intent that peers have aborted.
+Task<Result<uint64_t>> ReadAbortHorizon(Session& session) {
+  CO_ASSIGN_OR_RETURN(const StoredRecord<Journal> journal,
+                      co_await session.GetReader().ReadJournal(session.GetIncarnation()));
+  if (journal.value.is_closed || session.IsRevoked()) {
+    CO_RETURN_IF_ERROR(co_await session.ConfirmJournal());
+  }
+  co_return journal.value.deferred_abort_horizon;
 }
 
 // An appender's open decides by itself when to store its key.
@@ -97,9 +108,8 @@ Task<Result<PathWalk::LookupResult>> PathWalk::ReadEntry(Node& node, Session& se
   co_return result;
 }
 
-PathWalk::LookupRequest PathWalk::MakeRequest(const EntryName& entry, uint64_t issue_time,
-                                              LookupVersions& cached) {
-  const Leaf leaf = node_.trie.FindCachedLeaf(entry.directory, entry.name);
+PathWalk::LookupRequest PathWalk::MakeRequest(const EntryName& entry, const Leaf& leaf,
+                                              uint64_t issue_time, LookupVersions& cached) {
   const DirectoryEntry* const found = leaf.Find(entry.name);
   cached = {leaf.version,
             found != nullptr ? node_.reader.FindCachedRecord(found->inode.GetAddress()) : nullptr};
@@ -125,7 +135,6 @@ void PathWalk::PrefetchPath(Session& session, const Credentials& caller, const P
   }
   if (hint.changes_entry && !hint.names.empty()) {
     changed_name_ = hint.names.back();
-    creates_file_ = hint.open_flags.has_value();
   }
   const InodeId id = hint.directory;
   std::span<const std::string> names = hint.names;
@@ -154,7 +163,7 @@ void PathWalk::PrefetchNames(Session& session, const Credentials& caller, InodeI
       key = node_.directory_keys.FindKey(id);
       continue;
     }
-    if ((getenv("NOC") && !directory) || !MaySearch(caller, directory) || !CheckName(name) || lookups_.size() == kMaxLookupCount) {
+    if (!MaySearch(caller, directory) || !CheckName(name) || lookups_.size() == kMaxLookupCount) {
       return;
     }
     const EntryName entry = {id, name};
@@ -165,13 +174,18 @@ void PathWalk::PrefetchNames(Session& session, const Credentials& caller, InodeI
       continue;
     }
     PrepareChange(session, entry);
+    const Leaf leaf = node_.trie.FindCachedLeaf(id, name);
+    if (FindCoveredLookup(session, leaf, name)) {
+      StartConfirmation(session);
+      return;
+    }
     PendingLookup lookup = {entry};
-    LookupRequest request = MakeRequest(entry, issue_time, lookup.previous);
+    LookupRequest request = MakeRequest(entry, leaf, issue_time, lookup.previous);
     const InodeId cached_id = request.cached_id;
     if (const auto duplicate = FindLookup(entry); duplicate != lookups_.end()) {
       lookup = *duplicate;
     } else {
-      if (!getenv("NOC") && index + 1 < names.size()) {
+      if (index + 1 < names.size()) {
         request.handle_directory =
             MakeContinuation(session, caller, id, names.subspan(index + 1), needs_attributes);
       }
@@ -218,8 +232,7 @@ void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
     return;
   }
   changed_name_.clear();
-  const bool is_eager = !getenv("NOA") && creates_file_ && node_.trie.GetSpareCapacity().IsAvailable(node_.volume);
-  node_.trie.GetStatePrefetcher().StartPrefetch(session.GetRunner(), entry.directory, is_eager);
+  node_.trie.GetStatePrefetcher().StartPrefetch(session.GetRunner(), entry.directory);
   if (node_.rename_predictor.ExpectsRename(entry.name)) {
     node_.directory_keys.RecordExpectedCreate(entry.directory);
   }
@@ -227,7 +240,7 @@ void PathWalk::PrepareChange(Session& session, const EntryName& entry) {
 
 void PathWalk::StartConfirmation(Session& session) {
   if (!confirmation_ || confirmation_->issue_time < min_time_) {
-    confirmation_ = StartRead(session, min_time_, session.ConfirmJournal());
+    confirmation_ = StartRead(session, min_time_, ReadAbortHorizon(session));
   }
 }
 
@@ -238,7 +251,7 @@ Task<bool> PathWalk::ConfirmKey(Session& session, DirectoryKeyPointer key) {
   const uint64_t load_time = key->load_time;
   min_time_ = std::max(min_time_, load_time);
   StartConfirmation(session);
-  const ReadPointer<void> confirmation = confirmation_;
+  const ReadPointer<uint64_t> confirmation = confirmation_;
   if (!co_await WaitForRead(*confirmation) || !confirmation->result) {
     co_return false;
   }
@@ -329,15 +342,66 @@ Task<std::optional<PathWalk::PendingLookup>> PathWalk::TakePrefetchedLookup(
   if (!co_await WaitForRead(*lookup.read) || !read.result || read.issue_time < min_time_) {
     co_return std::nullopt;
   }
-  const auto is_latest = [&](const RecordVersionPointer& version) {
-    return version && node_.reader.IsLatestVersion(*version, read.issue_time);
-  };
-  if (!is_latest(read.result->versions.leaf) ||
-      (read.result->attributes && !is_latest(read.result->versions.inode))) {
+  if (!IsLatest(*read.result, read.issue_time)) {
     CountBranch("walk.prefetch_superseded");
     co_return std::nullopt;
   }
   co_return lookup;
+}
+
+bool PathWalk::IsLatest(const LookupResult& result, uint64_t issue_time) {
+  const auto is_latest = [&](const RecordVersionPointer& version) {
+    return version && node_.reader.IsLatestVersion(*version, issue_time);
+  };
+  return is_latest(result.versions.leaf) &&
+         (!result.attributes || is_latest(result.versions.inode));
+}
+
+std::optional<PathWalk::CoveredLookup> PathWalk::FindCoveredLookup(Session& session,
+                                                                   const Leaf& leaf,
+                                                                   std::string_view name) {
+  const OwnIntents& intents = session.GetRunner().GetOwnIntents();
+  const auto covering = std::ranges::find_if(leaf.bucket.entries, [&](const DirectoryEntry& entry) {
+    return CoversName(entry, name) && intents.IsUsable(entry.intent.stamp);
+  });
+  if (covering == leaf.bucket.entries.end()) {
+    return std::nullopt;
+  }
+  CoveredLookup covered = {{.versions = {leaf.version}}, covering->intent.stamp.sequence};
+  const DirectoryEntry* const entry = leaf.Find(name);
+  if (entry == nullptr) {
+    return covered;
+  }
+  const RecordVersionPointer version = node_.reader.FindCachedRecord(entry->inode.GetAddress());
+  const std::optional<Stamp> stamp = version ? version->FindInodeIntent() : std::nullopt;
+  if (!stamp || !intents.IsLatestImage(*stamp, version->stamp) ||
+      node_.FindWriteBuffer(entry->inode)) {
+    return std::nullopt;
+  }
+  covered.result.attributes = MakeAttributes(entry->inode, version->Decode<Inode>().value());
+  covered.result.versions.inode = version;
+  covered.sequence = std::min(covered.sequence, stamp->sequence);
+  return covered;
+}
+
+Task<std::optional<PathWalk::LookupResult>> PathWalk::ConfirmCoveredLookup(Session& session,
+                                                                           const EntryName& entry) {
+  StartConfirmation(session);
+  const ReadPointer<uint64_t> confirmation = confirmation_;
+  if (!co_await WaitForRead(*confirmation) || !confirmation->result || session.IsRevoked()) {
+    co_return std::nullopt;
+  }
+  std::optional<CoveredLookup> covered = FindCoveredLookup(
+      session, node_.trie.FindCachedLeaf(entry.directory, entry.name), entry.name);
+  if (!covered || covered->sequence <= *confirmation->result ||
+      !IsLatest(covered->result, confirmation->issue_time)) {
+    co_return std::nullopt;
+  }
+  CountBranch("walk.lookup_under_intent");
+  if (covered->result.attributes) {
+    node_.files.RecordLookup(covered->result.attributes->id, start_epoch_);
+  }
+  co_return std::move(covered->result);
 }
 
 Result<Attributes> PathWalk::RecordLookup(const LookupVersions& previous,
@@ -349,8 +413,8 @@ Result<Attributes> PathWalk::RecordLookup(const LookupVersions& previous,
   const InodeId id = result.attributes->id;
   const LookupVersions& versions = result.versions;
   const bool is_leaf_unchanged = IsSameVersion(previous.leaf, versions.leaf);
-  const bool is_initial = !getenv("NOI") && versions.inode && versions.inode->address == id.GetAddress() &&
-                          versions.inode->IsInitial();
+  const bool is_initial =
+      versions.inode && versions.inode->address == id.GetAddress() && versions.inode->IsInitial();
   if (is_initial) {
     CountBranch("walk.initial_directory");
     min_time_ = std::max(min_time_, result.entry_time);
@@ -384,9 +448,16 @@ Task<Result<Attributes>> PathWalk::LookUp(Session& session, const Credentials& c
     co_return MakeAttributes(key->id, key->inode);
   }
   PrepareChange(session, entry);
+  Leaf leaf = node_.trie.FindCachedLeaf(entry.directory, entry.name);
+  if (FindCoveredLookup(session, leaf, entry.name)) {
+    if (const std::optional<LookupResult> covered = co_await ConfirmCoveredLookup(session, entry)) {
+      co_return RecordLookup(covered->versions, *covered, min_time_);
+    }
+    leaf = node_.trie.FindCachedLeaf(entry.directory, entry.name);
+  }
   const uint64_t issue_time = node_.reader.AdvanceClock();
   LookupVersions previous;
-  LookupRequest request = MakeRequest(entry, issue_time, previous);
+  LookupRequest request = MakeRequest(entry, leaf, issue_time, previous);
   CO_ASSIGN_OR_RETURN(const LookupResult result,
                       co_await ReadEntry(node_, session, std::move(request)));
   co_return RecordLookup(previous, result, issue_time);

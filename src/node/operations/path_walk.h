@@ -7,7 +7,8 @@ namespace diskbound {
 
 // All times are values of RecordReader's logical clock. Three rules decide every answer:
 //   W1  It rests on a command that was issued at or after `min_time_`: a read of its record, or a
-//       read that has found this node's journal open, if a directory key covers it.
+//       read that has found this node's journal open, if a directory key covers it or a deferred
+//       intent that no peer has aborted there.
 //   W2  `min_time_` starts within the system call, and advances to a time at which the node had
 //       each directory or symbolic link that it has reported. So no answer is older than a
 //       previous component's. A directory whose inode is the initial one has neither changed nor
@@ -17,7 +18,8 @@ namespace diskbound {
 // spec/path_walk.pml is the model. The methods must not run concurrently.
 class PathWalk : public std::enable_shared_from_this<PathWalk> {
  public:
-  explicit PathWalk(Node& node) : node_(node), min_time_(node.reader.AdvanceClock()) {}
+  explicit PathWalk(Node& node)
+      : node_(node), start_epoch_(node.files.GetEpoch()), min_time_(node.reader.AdvanceClock()) {}
   PathWalk(const PathWalk&) = delete;
   PathWalk& operator=(const PathWalk&) = delete;
   ~PathWalk();
@@ -85,6 +87,11 @@ class PathWalk : public std::enable_shared_from_this<PathWalk> {
     LookupVersions previous;
     ReadPointer<LookupResult> read;
   };
+  // A result from the cache, which no peer changes before it has aborted the intent `sequence`.
+  struct CoveredLookup {
+    LookupResult result;
+    uint64_t sequence = 0;
+  };
   struct KnownInode {
     RecordVersionPointer version;
     uint64_t issue_time = 0;
@@ -102,8 +109,9 @@ class PathWalk : public std::enable_shared_from_this<PathWalk> {
   static Task<bool> WaitForRead(BackgroundRead& read);
   // Checks no permission.
   static Task<Result<LookupResult>> ReadEntry(Node& node, Session& session, LookupRequest request);
-  // Sets `cached` to the versions that the cache has for `entry`.
-  LookupRequest MakeRequest(const EntryName& entry, uint64_t issue_time, LookupVersions& cached);
+  // `leaf` is the cached one of `entry`. Sets `cached` to the versions that the cache has.
+  LookupRequest MakeRequest(const EntryName& entry, const Leaf& leaf, uint64_t issue_time,
+                            LookupVersions& cached);
   void PrefetchPath(Session& session, const Credentials& caller, const PathHint& hint);
   // Follows `names` from the directory `id` through keys and cached entries. `issue_time` must not
   // precede the caching of those entries.
@@ -128,20 +136,29 @@ class PathWalk : public std::enable_shared_from_this<PathWalk> {
   std::optional<Inode> FindKnownInode(InodeId id);
   // Returns the finished prefetch of `entry` if the rules allow its result.
   Task<std::optional<PendingLookup>> TakePrefetchedLookup(const EntryName& entry);
+  // Succeeds if this node's deferred intents cover `name` in the cached `leaf`, and its inode.
+  std::optional<CoveredLookup> FindCoveredLookup(Session& session, const Leaf& leaf,
+                                                 std::string_view name);
+  // Returns the result of FindCoveredLookup if a confirmation lets the rules allow it.
+  Task<std::optional<LookupResult>> ConfirmCoveredLookup(Session& session, const EntryName& entry);
+  // Whether this node has seen no later versions than those that `result` had at `issue_time`.
+  bool IsLatest(const LookupResult& result, uint64_t issue_time);
   Result<Attributes> RecordLookup(const LookupVersions& previous, const LookupResult& result,
                                   uint64_t issue_time);
 
   Node& node_;
+  // OpenFiles::GetEpoch before the first command.
+  const uint64_t start_epoch_;
   uint64_t min_time_;
   std::vector<std::shared_ptr<BackgroundRead>> reads_;
-  ReadPointer<void> confirmation_;
+  // The result is the journal's `deferred_abort_horizon`.
+  ReadPointer<uint64_t> confirmation_;
   std::vector<PendingLookup> lookups_;
   // The last name of a path that the call opens, or empty, and the key that such a handle needs.
   std::string opened_name_;
   KeyKind open_key_kind_ = KeyKind::kOpen;
   // Likewise for a name that the call adds or removes, until PrepareChange.
   std::string changed_name_;
-  bool creates_file_ = false;
   // The prefetched attributes of the directory of `target_key_`.
   ReadPointer<Attributes> target_attributes_;
   DirectoryKeyPointer target_key_;

@@ -261,8 +261,22 @@ Task<bool> CallTracker::IsInPermissionCheck(pid_t thread_id, const TrackedCall& 
 Task<> CallTracker::CloseIdleCounters() {
   while (!threads_.empty()) {
     co_await runtime_.Sleep(std::chrono::seconds(5));
-    absl::erase_if(
-        threads_, [](auto& entry) { return !std::exchange(entry.second.is_recently_used, false); });
+    std::vector<std::shared_ptr<CallCounter>> counters;
+    absl::erase_if(threads_, [&](auto& entry) {
+      const bool is_idle = !std::exchange(entry.second.is_recently_used, false);
+      if (is_idle) {
+        counters.push_back(entry.second.counter);
+      }
+      return is_idle;
+    });
+    // Each close waits for a mutex that all tracepoints of the host share.
+    if (!counters.empty()) {
+      auto close_counters = [owned = std::make_shared<decltype(counters)>(std::move(counters))] {
+        owned->clear();
+        return true;
+      };
+      co_await workers_.RunFunction(std::move(close_counters));
+    }
   }
   is_closing_counters_ = false;
 }

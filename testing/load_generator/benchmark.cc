@@ -174,16 +174,22 @@ std::vector<FaultRecord> Benchmark::GetFaults() const {
 
 size_t Benchmark::SelectOtherNode(size_t excluded_node) {
   constexpr int kErrorPenalty = 1 << 20;
+  constexpr int kMaxExtraCallCount = 8;
   const size_t candidate_count = GetNodeCount() - 1;
   const uint64_t rotation = MixBits(++selection_count_) >> 32;
   const Instant now = GetTime();
-  size_t best_index = excluded_node;
-  int best_cost = INT_MAX;
+  const auto get_cost = [&](size_t index) {
+    const bool has_failed = now < nodes_[index].last_error_time.load() + kAvoidancePeriod;
+    return nodes_[index].active_call_count + (has_failed ? kErrorPenalty : 0);
+  };
+  // A real thread runs on one host. One that visits every mount gets a call counter from each node,
+  // and all of them slow its system calls and context switches.
+  thread_local const size_t thread_index = caller_count_++;
+  size_t best_index = thread_index % GetNodeCount();
+  int best_cost = best_index == excluded_node ? INT_MAX : get_cost(best_index) - kMaxExtraCallCount;
   for (size_t step = 0; step < candidate_count && best_cost > 0; ++step) {
     const size_t index = (excluded_node + 1 + (rotation + step) % candidate_count) % GetNodeCount();
-    const bool has_failed = now < nodes_[index].last_error_time.load() + kAvoidancePeriod;
-    const int cost = nodes_[index].active_call_count + (has_failed ? kErrorPenalty : 0);
-    if (cost < best_cost) {
+    if (const int cost = get_cost(index); cost < best_cost) {
       best_index = index;
       best_cost = cost;
     }

@@ -76,9 +76,10 @@ class Benchmark {
   // The injected faults or, with `tolerates_faults`, the periods in which each node had errors.
   [[nodiscard]] std::vector<FaultRecord> GetFaults() const;
 
-  // Calls `operation` with the index of the least busy node other than `excluded_node` (if there
-  // is another), so that a paused node blocks few callers. Reports each error of the kind that a
-  // fault causes, and tries further nodes. Returns the last result.
+  // Calls `operation` with the index of a node other than `excluded_node` (if there is another).
+  // A thread keeps to one node unless that is much busier than the least busy one, so that a paused
+  // node blocks few callers. Reports each error of the kind that a fault causes, and tries further
+  // nodes. Returns the last result.
   Status CallOtherNode(size_t excluded_node, const std::function<Status(size_t)>& operation);
   static bool IsAvailabilityError(int code);
 
@@ -107,6 +108,8 @@ class Benchmark {
   std::vector<Node> nodes_;
   std::atomic<uint64_t> derived_seed_count_ = 0;
   std::atomic<uint64_t> selection_count_ = 0;
+  // The threads that have selected a node.
+  std::atomic<size_t> caller_count_ = 0;
   std::atomic<bool> is_aborted_ = false;
   bool expects_faults_;
 

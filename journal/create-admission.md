@@ -25,6 +25,19 @@ creates that took more.
 | CREATE answers `ESTALE`, and the repetition waits | Not built. The kernel repeats a call once, which waits for peers need, and each path would be walked twice. |
 | **The call's first request waits** | Built. The node already reads the call and its path there. |
 
+## Result
+
+64 nodes. With 256 threads, the run before the change was still in its first tiles.
+
+| threads per node | before | after | p99 before; after (ms) |
+| --- | --- | --- | --- |
+| 16 | 13,826 (1.45) | 13,844 (1.44) | 304; 319 |
+| 64 | 7,622 (2.62) | 14,622 (1.37) | 3,226; 1,547 |
+| 256 | 1,380 (14.5) | 14,591 (1.37) | 3,988; 2,423 |
+
+The p99 of the last two rows omits the tiles that were still waiting at the end. In a closed loop the mean is the threads divided by the rate, so no design can keep it low.
+One node alone with 64 threads, whose LUN has CAWs to spare, rose from 918 (3.44) to 1,276 (2.01), with `--warmup 0.3 --duration 0.5`.
+
 ## The limit per node
 
 Each row has two permits per directory. Small rig; before, 16 threads gave 3,222 (1.55).
@@ -59,6 +72,29 @@ the first 2 s published almost nothing. Samples of the stacks, on an overloaded 
 | The growth of the load generator's descriptor table | 4% | It and the node enlarge the table at their start. The node's share was not measured. |
 
 The first and last changes together took a run of 4 s with 256 threads from 113 and 133 tiles/s to 182 and 208, alternated.
+
+## Tried: a shorter hold of the busiest directories' locks
+
+A change holds the lock for 12 to 17 ms at the peak, mostly while its commit waits for others. The commit "Experiment with immediate commits in a directory that has a queue" skips
+that wait after `HOT` changes in a row that each began within two round trips of the previous one's end. Small rig, 16 threads:
+
+| `HOT` | peak | its p50; p99 (ms) | p50; p99 at 2,800 tiles/s |
+| --- | --- | --- | --- |
+| off | 3,228 (1.54) | 57; 331 | 41; 82 |
+| 8 | 3,138 (1.59) | 74; 200 | 42; 77 |
+| 3 | 3,028 (1.65) | 79; 182 | 44; 70 |
+
+Not kept: it moves latency from the tail to the median, and costs 3 to 6% of the rate. The lookups under the lock are no target: at the p99 they take 0.5 ms each, since the path walk has prefetched them.
+
+## What remains per tile
+
+| load, 64 nodes | CAWs | of those | miscompares |
+| --- | --- | --- | --- |
+| peak | 1.45 | leaf 0.99, commits 0.31, directory times 0.07, pool 0.04, splits 0.03 | 0.03 |
+| 3,000 tiles/s that are read and deleted, beside 3 GB/s (`--threads 6 --warmup 8`) | 5.58 | the unlink's leaf and inode 2.14, commits 1.86, the create's leaf 1.05, directory times 0.23, reclamation 0.22 | 0.06 |
+
+So aborted attempts cost 1 to 2% of the CAWs, and nothing was changed for them. An unlink's second intent could go only with the inode's link count, which is a change of the format.
+A rename reads its leaf twice, once per name. Sharing that read would save one of 19 commands, and was not built.
 
 ## Costs
 

@@ -52,8 +52,19 @@ Longer periods gave files a p99 of over 2 s with 6 ms of jitter on all nodes, ag
 periods precede its measurement, and one of them then stayed the base latency.
 
 **Not fixed: overload with jitter.** I blamed the noise rule of [admission-control.md](admission-control.md) for the long queue, but without it the p99 was still 16 ms*. The nodes
-no longer back off together, so the queue never empties, and creeps into the base latency. Longer epochs slow that, but with 256 nodes they doubled the p99, and they delay the reaction
-to a slower LUN. They were not kept. A tile's p99 is then about 400 ms, before and after.
+no longer back off together, so the queue never empties, and creeps into the base latency. A tile's p99 is then about 400 ms, before and after.
+These runs begin with a second of light load, and all nodes have 2 ms of jitter:
+
+| rule for a rise of the base latency | heartbeat p99 after 10 s of overload: 64; 256 nodes (ms) | link in use 2 to 5 s after the latency has risen to 5 ms |
+| --- | --- | --- |
+| **after each epoch** (unchanged) | 20.9; 12.0 | 100% |
+| never | 5.7; 6.4 | 42% |
+| only by more than twice the jitter | 19.4; 12.9 | not measured |
+| epochs of 10,000 times the jitter | 6.8; 7.4, and 11.6; 11.7 after 60 s | 43% |
+| the same, but at once if no period of an epoch was below the threshold | 10.6; 25.1 | 100% |
+
+A node cannot tell a standing queue from a slower LUN, and each rule that is better in one column is worse in another. It would take a signal that all nodes share, such as
+a pause of all writers that the heartbeats announce.
 
 ## Result
 

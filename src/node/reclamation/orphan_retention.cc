@@ -10,10 +10,14 @@ namespace diskbound {
 namespace {
 
 // Moves the orphans of the list with the head at `address` to `queue`, while that has room.
-Task<Status> EmptyRetentionList(TransactionRunner& runner, OrphanQueueWriter& queue,
-                                const RemovedTrees& trees, RecordAddress address) {
+Task<Status> EmptyRetentionList(TransactionRunner& runner, const Membership& membership,
+                                OrphanQueueWriter& queue, const RemovedTrees& trees,
+                                RecordAddress address) {
   // The first attempt may use a stale queue record. After that, a peer is emptying this list.
   constexpr int kMaxAttemptCount = 2;
+  // An append takes a round trip per node of the list, and meanwhile blocks the checkpoints that
+  // this node's calls need. A pause of this many times its duration follows it.
+  constexpr int kPauseFactor = 8;
   // Unlinks keep the other half, or in a small queue as much as they need.
   const size_t capacity = runner.GetSuperblock().orphan_record_count * OrphanQueue::kCapacity;
   // Removed trees may be waiting for this list's blocks, so the halves are those of what they
@@ -29,13 +33,20 @@ Task<Status> EmptyRetentionList(TransactionRunner& runner, OrphanQueueWriter& qu
                                          max_count - std::min(max_count, queue.GetCount()));
   };
   for (size_t count = 1; count > 0;) {
+    const Instant start_time = runner.GetRuntime().Now();
     CO_ASSIGN_OR_RETURN(count, co_await queue.Append(take_orphans));
+    if (!membership.IsUnderPressure()) {
+      co_await runner.GetChannel().Sleep(
+          std::min<Duration>((runner.GetRuntime().Now() - start_time) * kPauseFactor,
+                             runner.GetSuperblock().GetHeartbeatInterval()));
+    }
   }
   co_return Status();
 }
 
-Task<> EmptyRetentionLists(TransactionRunner& runner, OrphanQueueWriter& queue,
-                           const RemovedTrees& trees, BlockPointer retention) {
+Task<> EmptyRetentionLists(TransactionRunner& runner, const Membership& membership,
+                           OrphanQueueWriter& queue, const RemovedTrees& trees,
+                           BlockPointer retention) {
   const auto heads =
       co_await runner.GetReader().ReadRange(retention.GetAddress(), kSectorsPerBlock);
   const size_t first_index = runner.GetRuntime().GenerateRandom(kSectorsPerBlock);
@@ -44,7 +55,7 @@ Task<> EmptyRetentionLists(TransactionRunner& runner, OrphanQueueWriter& queue,
     if (DecodeBody<RetentionHead>(head.body).value_or(RetentionHead()).first_block != kNoBlock) {
       CountBranch("snapshot.list_emptied");
       // The next heartbeat repeats a step that has failed.
-      std::ignore = co_await EmptyRetentionList(runner, queue, trees, head.address);
+      std::ignore = co_await EmptyRetentionList(runner, membership, queue, trees, head.address);
     }
   }
 }
@@ -209,7 +220,7 @@ Task<> RunRetentionSweeper(TransactionRunner& runner, Membership& membership, Co
     if (const CatalogPointer catalog = coverage.GetCatalog()) {
       for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
         if (snapshot.state == SnapshotState::kDeleting) {
-          co_await EmptyRetentionLists(runner, queue, trees, snapshot.retention);
+          co_await EmptyRetentionLists(runner, membership, queue, trees, snapshot.retention);
         }
       }
     }

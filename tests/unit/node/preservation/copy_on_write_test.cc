@@ -128,6 +128,29 @@ TEST_P(CopyOnWriteTest, MergedBucketsStayReadable) {
   EXPECT_EQ(CountRetainedBlocks(), 0);
 }
 
+TEST_P(CopyOnWriteTest, UnlinksProceedWhileADeletedSnapshotIsEmptied) {
+  const Tree tree = WriteFiles("p", 2000);
+  TakeSnapshot("p", "s");
+  for (const auto& [name, contents] : tree) {
+    RemoveFile("p/" + name);
+  }
+  WaitForReclamation();
+  ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+  TakeBranchCounts();
+  Duration max_duration{};
+  Duration min_duration = Duration::max();
+  const Instant end_time = world_.Now() + 2 * first_.GetSuperblock().GetHeartbeatInterval();
+  while (world_.Now() < end_time) {
+    WriteFile("temporary", "");
+    const Instant start_time = world_.Now();
+    RemoveFile("temporary");
+    max_duration = std::max(max_duration, world_.Now() - start_time);
+    min_duration = std::min(min_duration, world_.Now() - start_time);
+  }
+  EXPECT_GT(TakeBranchCounts()["snapshot.list_emptied"], 0);
+  EXPECT_LT(max_duration, 20 * min_duration);
+}
+
 // The creation of a project cuts an epoch, after which each leaf keeps room for its tags.
 using FirstEpochTest = ProjectFixture;
 

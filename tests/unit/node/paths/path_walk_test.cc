@@ -190,7 +190,8 @@ TEST_P(PathWalkTest, PrefetchIsNotOlderThanItsParent) {
 
 TEST_P(PathWalkTest, PrefetchIsNotOlderThanTheEntryOfAnInitialDirectory) {
   ASSERT_OK(Run(second_.MakeNode(root_, {inner_, "file"}, S_IFREG | 0644)));
-  ASSERT_OK(Run(WalkPath({"outer", "inner", "file"})));
+  // Without keys, the reads of the permissions would advance the walk's time too.
+  AcquireKeys();
   InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.sector == outer_name_.directory.GetAddress(kRootBucketIndex).sector;
   });
@@ -210,6 +211,7 @@ TEST_P(PathWalkTest, PrefetchIsNotOlderThanTheEntryOfAnInitialDirectory) {
 TEST_P(PathWalkTest, ChangedDirectoryIsNotTakenForAnInitialOne) {
   ASSERT_OK(Run(second_.MakeNode(root_, {outer_, "file"}, S_IFREG | 0644)));
   ASSERT_OK(Run(ChangeAttributes(second_, outer_, {.mode = 0700})));
+  ASSERT_OK(Run(first_.GetPermissions(outer_name_.directory)));
   InterceptFirst([this](const LunCommand& command, CommandPlan& plan) {
     plan.is_held = command.sector == outer_.GetAddress().sector;
   });

@@ -12,12 +12,25 @@ void FilePool::Add(const FileRecord& file) {
   }
 }
 
-std::optional<FileRecord> FilePool::TakeOldest(Duration timeout) {
+std::optional<FileRecord> FilePool::TakeOldest(const std::function<bool()>& is_cancelled) {
   std::unique_lock lock(mutex_);
-  if (!has_excess_.wait_for(lock, timeout, [this] { return bytes_ > retained_bytes_; })) {
-    return std::nullopt;
+  while (!is_cancelled()) {
+    if (bytes_ > retained_bytes_) {
+      const FileRecord file = PopFront();
+      // One large file can make several small ones excess.
+      if (bytes_ > retained_bytes_) {
+        has_excess_.notify_one();
+      }
+      return file;
+    }
+    has_excess_.wait(lock);
   }
-  return PopFront();
+  return std::nullopt;
+}
+
+void FilePool::WakeWaiters() {
+  const std::lock_guard lock(mutex_);
+  has_excess_.notify_all();
 }
 
 std::optional<FileRecord> FilePool::TakeRandom(uint64_t random_value) {

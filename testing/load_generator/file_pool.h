@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -29,8 +30,10 @@ class FilePool {
   explicit FilePool(uint64_t retained_bytes) : retained_bytes_(retained_bytes) {}
 
   void Add(const FileRecord& file);
-  // Waits up to `timeout` for the pool to exceed `retained_bytes`.
-  std::optional<FileRecord> TakeOldest(Duration timeout);
+  // Waits for the pool to exceed `retained_bytes`. Returns nothing if `is_cancelled` is true at the
+  // start or after WakeWaiters().
+  std::optional<FileRecord> TakeOldest(const std::function<bool()>& is_cancelled);
+  void WakeWaiters();
   std::optional<FileRecord> TakeRandom(uint64_t random_value);
 
   [[nodiscard]] size_t GetCount() const;

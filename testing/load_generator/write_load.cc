@@ -91,11 +91,17 @@ void RunWriter(const Phase& phase, FileSet& files, WriteSchedule& schedule, Work
 void AddConsumers(Phase& phase, FilePool& pool, size_t thread_count,
                   const std::function<void(const FileRecord&)>& consume) {
   phase.AddBackgroundWorkers(Phase::kAnyNode, thread_count, [&phase, &pool, consume](Worker&) {
-    while (!phase.IsEnding()) {
-      if (const std::optional<FileRecord> file = pool.TakeOldest(kPollPeriod)) {
-        consume(*file);
-      }
+    while (const std::optional<FileRecord> file =
+               pool.TakeOldest([&phase] { return phase.IsEnding(); })) {
+      consume(*file);
     }
+  });
+  // One thread polls for the end, because thousands would wake more often than they get a file.
+  phase.AddBackgroundWorkers(Phase::kAnyNode, 1, [&phase, &pool](Worker&) {
+    while (!phase.IsEnding()) {
+      SleepUntil(GetTime() + kPollPeriod);
+    }
+    pool.WakeWaiters();
   });
 }
 

@@ -17,9 +17,9 @@
 
 **Cost.** None up to 112 keys in a row. Beyond that, the holder writes the blocks once per 29 new keys of the row, and a peer reads them for each match of the filter.
 
-## Bug 1905: the tester's script still fails, also in its control
+## Bug 1905: the tester's script still failed, also in its control
 
-**Open.** With this fix, 207 to 232 of its 400 writers waited over 8 s, and up to 18.7 s. With 500 open files and so no filter, 175 to 274 did. An unoptimized build passed, in one run.
+**Fixed later,** by [queues per record](bug-1905-own-transactions-abort-each-other.md). With only the fix above, 207 to 232 of its 400 writers waited over 8 s, and up to 18.7 s. With 500 open files and so no filter, 175 to 274 did. An unoptimized build passed, in one run.
 
 The waits begin together, 10 s after the start, and end at about 15 a second, also before the takeover. The node used 18 s of CPU time in one such run.
 The likely cause, which no profile has confirmed: each background commit frees a last block of the same group, so 400 transactions of one node conflict, and all repeat their

@@ -19,8 +19,8 @@ The next holder has therefore just read its records. Its commit ends the need fo
 | Validate the records after the wait | Not built. Stale attempts would change no image, but would still be a whole queue behind a peer's commits. |
 | **Restart repeated attempts until the mark has committed** | The seed's attempts to mark fall from 2,360 to 69. In the test's scenario they fall from 7,946, with no successful create, to 323. |
 
-**Open.** A node that changes more than five counted projects at once writes the counters of the others in every transaction, under the same mutex.
-By reading, the same livelock is possible there. It has not been reproduced, and the known issues list it.
+**Replaced.** A node that changed more than five counted projects had the same livelock, since it writes the counters of the others in every transaction.
+[The queues per record](bug-1905-own-transactions-abort-each-other.md) end both, and this fix and its mutant were removed.
 
-**Test.** `QuotaTest.ConcurrentCreatesAfterARecountSurviveAnAbortedAttempt`, and the mutant `restart_after_wait_for_mark`.
+**Test.** `QuotaTest.ConcurrentCreatesAfterARecountSurviveAnAbortedAttempt`.
 The test needs one aborted attempt: without it, the first holder commits.

@@ -7,8 +7,8 @@
 **Cause.** By reading: an extended attribute stores an `O_TMPFILE` file as a pinned orphan, and its link unpins it. The transactions of 32 threads
 change one list, and abort each other.
 
-**Fix.** `restore` and `receive` run at most four such calls at a time. The slowest 1% then took up to 0.5 s. The node is unchanged, so another program with dozens of
-such threads can still time out.
+**Fix.** `restore` and `receive` run at most four such calls at a time. The slowest 1% then took up to 0.5 s. [The queues per record](bug-1905-own-transactions-abort-each-other.md) later removed
+the cause in the node.
 
 | seconds of `restore`, one run each | 0.4.0 | one at a time | 0.4.0 | four at a time |
 | --- | --- | --- | --- | --- |

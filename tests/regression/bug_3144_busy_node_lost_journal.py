@@ -20,9 +20,7 @@ def publish_files(directory):
         os.mkdir(f"{directory}/directory-{index}")
 
 
-@register_case(
-    wrong_result=r"the error of snapshot create: .*damage at", is_intermittent=True
-)
+@register_case()
 def check_snapshot_succeeds_after_crash(cluster):
     cluster.options.reservations = True
     lun = LunFile(cluster, lease_seconds=4)

@@ -1,6 +1,7 @@
 #include "node/projects/snapshot_changes.h"
 
 #include "node/projects/catalog_limits.h"
+#include "node/session/garbage_inode.h"
 #include "node/space/bitmap.h"
 #include "node/versions/retention_list.h"
 
@@ -24,20 +25,39 @@ SnapshotIndex ChooseSnapshotIndex(Runtime& runtime, const Catalog& catalog,
   }
 }
 
+// Gives the blocks of Allocator::FreeOrReuseBlocks to a garbage inode instead.
+Task<Status> DeferReleasedBlocks(Session& session, Transaction& transaction) {
+  AllocationLogChange& change = transaction.GetAllocationLog();
+  change.usage.block_count += static_cast<int64_t>(CountBlocks(change.released_blocks));
+  std::vector<BlockRun> runs;
+  for (const auto& [group, mask] : std::exchange(change.released_blocks, {})) {
+    const BlockNumber first_block = session.GetVolume().GetSuperblock().GetFirstBlock(group);
+    for (size_t index = mask._Find_first(); index < mask.size(); index = mask._Find_next(index)) {
+      runs.push_back({first_block + index, 1});
+    }
+  }
+  co_return runs.empty() ? Status()
+                         : co_await AddGarbageRuns(session, transaction, std::move(runs), {},
+                                                   ReserveAccess::kVolumeReserve);
+}
+
 }  // namespace
 
 Task<Status> ChangeCatalog(Session& session, CatalogReader& reader, CatalogChange change,
                            Visibility visibility) {
   std::optional<size_t> blocked_page_index;
   const auto run = [&](CatalogChange body, Visibility body_visibility) -> Task<Status> {
-    co_return co_await session.Run(
-        [&](Transaction& transaction) -> Task<Status> {
+    co_return co_await RunFreeingTransaction(
+        session,
+        [&](Transaction& transaction, FreeMethod method) -> Task<Status> {
           CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await reader.Read(transaction));
           CatalogEditor editor(session.GetVolume().GetSuperblock(), session.GetAllocator(),
                                transaction, catalog);
           const Status status = co_await body(transaction, *catalog, editor);
           blocked_page_index = editor.GetBlockedPageIndex();
-          co_return status;
+          co_return status&& method == FreeMethod::kGarbageInode
+              ? co_await DeferReleasedBlocks(session, transaction)
+              : status;
         },
         body_visibility);
   };

@@ -17,16 +17,16 @@ Task<Result<Group>> LoadOrCreateGroup(TransactionRunner& runner, Transaction& tr
   const Superblock& superblock = runner.GetVolume().GetSuperblock();
   const RecordAddress address = superblock.GetGroupAddress(group);
   // Peers change groups often, but the cache is current after a wait for this node's own change.
-  const bool allows_cached = transaction.GetAttempt() > 0 && transaction.AllowsCachedRecords();
+  RecordVersionPointer version = transaction.GetAttempt() > 0 && transaction.AllowsCachedRecords()
+                                     ? runner.GetReader().FindCachedRecord(address)
+                                     : nullptr;
+  const bool is_cached = version &&
+                         version->stamp.incarnation == runner.GetJournal().GetIncarnation() &&
+                         DecodeBody<Group>(version->body).value_or(Group()).allocated.any();
   if (!IsMappedGroup(superblock, group)) {
-    CO_ASSIGN_OR_RETURN(const RecordVersionPointer version,
-                        co_await transaction.Load(address, allows_cached));
+    CO_ASSIGN_OR_RETURN(version, co_await transaction.Load(address, is_cached));
     co_return version->Decode<Group>();
   }
-  RecordVersionPointer version =
-      allows_cached ? runner.GetReader().FindCachedRecord(address) : nullptr;
-  const bool is_cached =
-      version && DecodeBody<Group>(version->body).value_or(Group()).allocated.any();
   if (!is_cached) {
     CO_ASSIGN_OR_RETURN(version, co_await runner.ReadResolvedRecord(address));
   }

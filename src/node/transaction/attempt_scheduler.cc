@@ -52,8 +52,7 @@ void AttemptScheduler::EndAttempt(bool is_committed) {
 
 bool AttemptScheduler::MustYield(ClaimKey key) const {
   return claims_.CountPredecessors(key, changed_keys_) > 0 &&
-         yield_timer_.GetElapsedTime() < claims_.GetMaxYieldTime(key) &&
-         backoff_.GetElapsedTime() < runner_.GetSuperblock().lease_period / 2;
+         yield_timer_.GetElapsedTime() < claims_.GetMaxYieldTime(key);
 }
 
 Task<Status> AttemptScheduler::WaitForPriority() {
@@ -67,15 +66,28 @@ Task<Status> AttemptScheduler::WaitForPriority() {
 }
 
 Task<> AttemptScheduler::YieldToPeers(ClaimKey key) {
-  ClaimIfStarving(key);
-  queue_member_.HoldTurn(key.sector);
-  co_await claims_.WaitForPredecessors(key, changed_keys_);
-  if (const size_t count = claims_.CountPredecessors(key, changed_keys_);
-      claim_handles_.contains(key) && count < min_predecessor_count_) {
-    if (std::exchange(min_predecessor_count_, count) != SIZE_MAX) {
-      yield_timer_.RestartElapsedTime();
+  const CallContext& call = co_await GetCallContext();
+  EpochGate& gate = runner_.GetEpochGate();
+  // Peers wait for a claimant when its turn comes, so it must not be in a stale attempt then. The
+  // body therefore runs again only at that time, or if no predecessor has finished.
+  bool has_advanced = false;
+  do {
+    ClaimIfStarving(key);
+    queue_member_.HoldTurn(key.sector);
+    // Otherwise only the refusal of its commit would tell this node of a cut.
+    if (has_advanced && gate.GetEpoch() > 0 && co_await gate.ReadRecord() && !gate.IsOpen()) {
+      DelayCutsIfStarving();
+      std::ignore = co_await gate.WaitUntilOpen();
     }
-  }
+    co_await claims_.WaitForPredecessors(key, changed_keys_);
+    const size_t count = claims_.CountPredecessors(key, changed_keys_);
+    has_advanced =
+        count < std::exchange(predecessor_count_, claim_handles_.contains(key) ? count : 0) &&
+        starvation_timer_.GetElapsedTime() < runner_.GetVolume().GetTiming().max_call_time;
+    if (has_advanced) {
+      RestartTimeouts();
+    }
+  } while (has_advanced && MustYield(key) && !call.IsCancelled() && !runner_.IsRevoked());
 }
 
 Task<Status> AttemptScheduler::WaitInRecordQueues() {
@@ -83,12 +95,15 @@ Task<Status> AttemptScheduler::WaitInRecordQueues() {
   runner_.CountConflict();
   CountLostAttempt();
   const bool must_wait = !queue_member_.HasTurn();
-  if (!co_await queue_member_.WaitForTurn()) {
+  const bool has_turn = co_await queue_member_.WaitForTurn();
+  // A long queue can stall several times although it moves.
+  if (has_turn ? must_wait
+               : starvation_timer_.GetElapsedTime() < runner_.GetSuperblock().lease_period) {
+    RestartTimeouts();
+  }
+  if (!has_turn) {
     lost_attempt_count_ = 0;
     co_return runner_.IsRevoked() ? Status() : co_await backoff_.Wait();
-  }
-  if (must_wait) {
-    RestartTimeouts();
   }
   // The predecessor has left its images in the cache.
   allows_cached_records_ = true;
@@ -175,7 +190,6 @@ void AttemptScheduler::DelayCutsIfStarving() {
 }
 
 void AttemptScheduler::RestartTimeouts() {
-  min_predecessor_count_ = SIZE_MAX;
   yield_timer_.RestartElapsedTime();
   backoff_.RestartTimeout();
   claimant_backoff_.RestartTimeout();

@@ -53,7 +53,8 @@ class AttemptScheduler {
   std::vector<ClaimKey> changed_keys_;
   // The one among them for which TryBeginCommit has found an earlier claim of a peer.
   std::optional<ClaimKey> yielded_key_;
-  size_t min_predecessor_count_ = SIZE_MAX;
+  // After the last yield, or 0 if the transaction had no claim then.
+  size_t predecessor_count_ = 0;
   std::map<ClaimKey, ClaimTable::Handle> claim_handles_;
   ClaimTable::Handle cut_claim_;
   WaitTimer starvation_timer_;

@@ -65,5 +65,24 @@ TEST_P(LostJournalCutTest, NeedsTheFencingOfAStalledOwner) {
   EXPECT_EQ(CreateSnapshot(), GetParam() ? 0 : EIO);
 }
 
+// Bug 3144. A group's record is also unreadable if it has an intent of a lost journal.
+TEST_P(LostJournalCutTest, SucceedsWhileTheGroupOfTheCatalogIsUnreadable) {
+  const Superblock& superblock = first_.GetSuperblock();
+  const CatalogRoot root = VolumeView(lun_.GetStore(), superblock)
+                               .ReadRecord<CatalogRoot>(GetCatalogAddress(superblock))
+                               .value();
+  const SectorNumber sector =
+      superblock.GetGroupAddress(superblock.GetGroup(root.pages.at(0).blocks[0])).sector;
+  lun_.SetInterceptor([=](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  ASSERT_EQ(CreateSnapshot(), 0);
+  WriteFile("p/file", "new");
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/s"), (Tree{{"file", "old"}}));
+  Heal();
+  WaitForReclamation();
+  CheckVolume();
+}
+
 }  // namespace
 }  // namespace diskbound

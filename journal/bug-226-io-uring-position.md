@@ -43,15 +43,21 @@ count for a first transfer, because it may be a socket's.
 **Left open,** as expected failures: io_uring's first use of a position follows a plain transfer in that direction, and then comes a plain transfer in the other
 direction, or after the ring's close. Only an inspection of every sequential transfer would find it, which makes a small one about four times as slow.
 
-## io_uring announces itself
+## Workers of io_uring, and the attempt with POLL
 
-The last paragraph assumed that only an inspection can tell io_uring's request from a plain one. But FUSE files lack `FMODE_NOWAIT`, so io_uring must learn that a transfer will not block.
-It either polls the file first, or hands the transfer to a worker thread. The node had answered the first POLL with `ENOSYS`, after which the kernel sends none.
+A request from a thread named `iou-wrk-*` comes from io_uring, which the node can see without an inspection.
 
-**Fix.** The node answers POLL with the kernel's default, and inspects the next transfer of that thread on that handle. It also inspects each transfer of a thread named `iou-wrk-*`.
-Plain sequential transfers still get no inspection.
+**Fix.** The node inspects the first transfer that such a worker sends after another thread's. `worker_of_closed_ring_between_plain_writes` fails without it.
+It costs one read of `/proc/TID/comm` per thread.
 
-**Tests.** Both variants of `closed_ring_between_plain_writes`, and `write_after_plain_read_and_io_uring_read`, fail without it.
+**Tried and undone** (it is in 19d4de8d). FUSE files lack `FMODE_NOWAIT`, so since Linux 6.12 io_uring polls a file before it submits a transfer itself. The node answered POLL, instead of ending
+those requests with `ENOSYS`, and inspected the transfer that followed. Both expected failures then passed on Linux 6.12 and 7.3, though not on 6.1. But programs that pass offsets paid for it:
 
-**Left open.** With `O_NONBLOCK`, io_uring does neither (`closed_ring_between_nonblocking_writes`). Inspecting all such descriptors would slow `tar`, which opens its files that way.
-The entry of a registered file still does not name its file.
+| `fio`, 4 KiB per second, three alternating runs, disk server, heavily loaded machine | random reads | 16 in flight | writes without `O_DIRECT` |
+| --- | --- | --- | --- |
+| before | 3,700-9,100 | 8,600-17,700 | 450-4,900 |
+| an inspection after each poll | 215-920 | 650-820 | 9-107 |
+| an inspection only after a plain transfer | 1,100-8,200 | 2,700-7,800 | 98-173 |
+
+So the polls themselves are the cost. Probably io_uring polls and retries a buffered write up to 128 times before it gives it to a worker; that was not traced. The kernel cannot be told to poll only some handles.
+Both expected failures therefore remain.

@@ -95,21 +95,16 @@ def check_io_uring_between_plain_writes(cluster):
     expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
-@register_case("io_uring", "io_uring_worker")
-def check_closed_ring_between_plain_writes(cluster, variant):
-    writers = [os.write, write_with(SUBMITTERS[variant]), os.write]
+@register_case()
+def check_worker_of_closed_ring_between_plain_writes(cluster):
+    writers = [os.write, write_with(SUBMITTERS["io_uring_worker"]), os.write]
     expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
 @register_case(wrong_result=r"wrong contents after the results \[3, 3, 3\]")
-def check_closed_ring_between_nonblocking_writes(cluster):
-    """No poll announces the second write, and the third equals one after lseek(2)."""
-
-    def submit_without_blocking(is_write, descriptor, *arguments, **options):
-        os.set_blocking(descriptor, False)
-        return submit_io_uring(is_write, descriptor, *arguments, **options)
-
-    writers = [os.write, write_with(submit_without_blocking), os.write]
+def check_closed_ring_between_plain_writes(cluster):
+    """The second write is not inspected, and the third equals one after lseek(2)."""
+    writers = [os.write, write_with(submit_io_uring), os.write]
     expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
@@ -130,8 +125,9 @@ def check_write_after_io_uring_read(cluster):
     expect_write_after_io_uring_read(cluster, 0)
 
 
-@register_case()
+@register_case(wrong_result="wrong contents after 1$")
 def check_write_after_plain_read_and_io_uring_read(cluster):
+    """The second read is not inspected, and the write equals one after lseek(2)."""
     expect_write_after_io_uring_read(cluster, 3)
 
 

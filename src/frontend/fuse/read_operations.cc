@@ -1,6 +1,5 @@
 // READ, into the page cache or into the buffer of a caller.
 #include <absl/cleanup/cleanup.h>
-#include <poll.h>
 #include <sys/syscall.h>
 
 #include "frontend/fuse/dispatch.h"
@@ -150,20 +149,8 @@ Task<Status> Read(Request& request, fuse_ino_t node_id, size_t size, off_t offse
   co_return read_size.map([](size_t /*size*/) {});
 }
 
-// The reply is the kernel's default for a file without this operation.
-void PollFile(fuse_req_t request, fuse_ino_t /*node_id*/, fuse_file_info* file,
-              fuse_pollhandle* poll_handle) {
-  static_cast<MountState*>(fuse_req_userdata(request))
-      ->file_positions.RecordPoll(file->fh, fuse_req_ctx(request)->pid);
-  fuse_pollhandle_destroy(poll_handle);
-  fuse_reply_poll(request, POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM);
-}
-
 }  // namespace
 
-void AddReadOperations(fuse_lowlevel_ops& operations) {
-  operations.read = Dispatch<Read>;
-  operations.poll = PollFile;
-}
+void AddReadOperations(fuse_lowlevel_ops& operations) { operations.read = Dispatch<Read>; }
 
 }  // namespace diskbound

@@ -17,19 +17,6 @@ FilePositions::FilePositions(TransferInspector& inspector, WorkerPool& workers)
       required_flags_(strverscmp(GetKernelRelease().c_str(), "6.13") < 0 ? O_DIRECT : 0),
       is_advanced_by_extension_(strverscmp(GetKernelRelease().c_str(), "7.3") >= 0) {}
 
-void FilePositions::RecordPoll(FileHandle handle, pid_t thread_id) {
-  const size_t* const count = poll_counts_.Find({handle, thread_id});
-  poll_counts_.Insert({handle, thread_id}, count != nullptr ? *count + 1 : 1);
-}
-
-bool FilePositions::TakePoll(const Transfer& transfer) {
-  size_t* const count = poll_counts_.Find({transfer.handle, transfer.thread_id});
-  if (count != nullptr && --*count == 0) {
-    poll_counts_.Erase({transfer.handle, transfer.thread_id});
-  }
-  return count != nullptr;
-}
-
 bool FilePositions::IsIoUringWorker(pid_t thread_id) {
   if (const bool* const is_worker = is_worker_by_thread_.Find(thread_id)) {
     return *is_worker;
@@ -43,8 +30,9 @@ PositionCheck FilePositions::RecordTransfer(const Transfer& transfer, int open_f
     return PositionCheck::kNone;
   }
   const History* const previous = histories_.Find(GetKey(transfer));
-  const bool is_first = TakePoll(transfer) || previous == nullptr || transfer.offset == 0 ||
-                        IsIoUringWorker(transfer.thread_id);
+  const bool is_from_worker = previous != nullptr && IsIoUringWorker(transfer.thread_id);
+  const bool is_first =
+      previous == nullptr || transfer.offset == 0 || (is_from_worker && !previous->is_from_worker);
   const bool is_repeated =
       previous != nullptr && previous->last.size > 0 &&
       (previous->last.offset == transfer.offset || previous->call_offset == transfer.offset);
@@ -52,7 +40,7 @@ PositionCheck FilePositions::RecordTransfer(const Transfer& transfer, int open_f
                            previous->last.GetEndOffset() == transfer.offset;
   histories_.Insert(GetKey(transfer),
                     {transfer, may_be_part ? previous->call_offset : transfer.offset,
-                     is_repeated ? previous->unrepeated_size : transfer.size});
+                     is_repeated ? previous->unrepeated_size : transfer.size, is_from_worker});
   return is_repeated ? PositionCheck::kRepeatedOffset
          : is_first  ? PositionCheck::kFirstTransfer
                      : PositionCheck::kNone;

@@ -7,8 +7,8 @@ namespace diskbound {
 
 enum class PositionCheck : uint8_t {
   kNone,
-  // The handle's first transfer in its direction, one at offset 0, or one that io_uring may have
-  // sent.
+  // The handle's first transfer in its direction, one at offset 0, or the first that a worker of
+  // io_uring sends after another thread.
   kFirstTransfer,
   // The transfer starts where the handle's previous call in that direction may have.
   kRepeatedOffset,
@@ -21,9 +21,6 @@ class FilePositions {
  public:
   FilePositions(TransferInspector& inspector, WorkerPool& workers);
 
-  // Unless the file has O_NONBLOCK, io_uring either polls it before each transfer, or leaves the
-  // transfer to a worker thread.
-  void RecordPoll(FileHandle handle, pid_t thread_id);
   PositionCheck RecordTransfer(const Transfer& transfer, int open_flags);
   // A transfer that has moved no data may be repeated, unless CheckExplicitOffset has refused it.
   void RecordResult(const Transfer& transfer, const Result<size_t>& size) {
@@ -45,12 +42,12 @@ class FilePositions {
     uint64_t call_offset = 0;
     // The size of the last transfer whose offset was not repeated.
     size_t unrepeated_size = 0;
+    // A worker thread of io_uring has sent `last`.
+    bool is_from_worker = false;
   };
 
   static Key GetKey(const Transfer& transfer) { return {transfer.handle, transfer.is_write}; }
   void ForgetTransfer(const Transfer& transfer);
-  // Returns whether a poll has preceded `transfer` and no other one.
-  bool TakePoll(const Transfer& transfer);
   bool IsIoUringWorker(pid_t thread_id);
 
   TransferInspector& inspector_;
@@ -60,7 +57,6 @@ class FilePositions {
   // The kernel does advance the position after a write that extends the file.
   bool is_advanced_by_extension_;
   BoundedCache<Key, History> histories_{kThreadHistorySize};
-  BoundedCache<std::pair<FileHandle, pid_t>, size_t> poll_counts_{kThreadHistorySize};
   BoundedCache<pid_t, bool> is_worker_by_thread_{kThreadHistorySize};
 };
 

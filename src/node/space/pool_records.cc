@@ -103,7 +103,11 @@ std::vector<uint64_t> PoolRecords::GetGroups() const {
 }
 
 Task<PoolRecords::Edits> PoolRecords::BeginEdits(Transaction& transaction) {
-  transaction.Hold(co_await mutex_.Acquire());
+  co_return BeginEdits(transaction, co_await mutex_.Acquire());
+}
+
+PoolRecords::Edits PoolRecords::BeginEdits(Transaction& transaction, Semaphore::Permit permit) {
+  transaction.Hold(std::move(permit));
   Edits edits;
   // A commit with an unknown outcome revokes the channel and leaves `records_` out of date.
   if (!runner_.GetChannel().IsRevoked()) {
@@ -113,7 +117,7 @@ Task<PoolRecords::Edits> PoolRecords::BeginEdits(Transaction& transaction) {
                   [&](const BlockRun& run) { return IsInDamagedRecord(run); });
     RemoveConsumedRuns(transaction.GetAllocationLog().checkpointed_runs, edits);
   }
-  co_return edits;
+  return edits;
 }
 
 BlockMask& PoolRecords::EditBlocks(Edits& edits, uint64_t group) const {

@@ -21,21 +21,16 @@ Task<Status> ConsumedRunWriter::PrepareCommit(Transaction& transaction) {
   if (count == 0) {
     co_return Status();
   }
-  transaction.GetAllocationLog().consumed_runs = std::move(runs);
-  const auto has_room = [&] {
-    return count <= kMaxAllocationLogRunCount && HasAllocationLogRoom(count);
-  };
-  if (!has_room()) {
-    // Each of those edits empties the allocation log. A transaction that still finds no room keeps
-    // the permit, so that the later ones wait for its edit instead of making one each.
-    Semaphore::Permit permit = co_await records_.WaitForEdits();
-    if (!has_room()) {
-      CountBranch("allocator.consumed_in_pool_records");
-      co_return co_await ConsumeWithPermit(transaction, std::move(permit),
-                                           /*may_use_allocation_log=*/true, nullptr);
-    }
+  // Each of those edits empties the allocation log.
+  if (count <= kMaxAllocationLogRunCount && !HasAllocationLogRoom(count)) {
+    co_await records_.WaitForEdits();
   }
   const size_t used_count = runner_.GetJournal().GetJournal().consumed_runs.size();
+  transaction.GetAllocationLog().consumed_runs = std::move(runs);
+  if (count > kMaxAllocationLogRunCount || !HasAllocationLogRoom(count)) {
+    CountBranch("allocator.consumed_in_pool_records");
+    co_return co_await ConsumeInRecords(transaction, /*may_use_allocation_log=*/true);
+  }
   ReserveAllocationLogRuns(transaction, count);
   if (used_count + Journal::kMaxConsumedRunCount - max_run_count_ >= kCheckpointRunCount &&
       !std::exchange(is_checkpointing_, true)) {
@@ -46,17 +41,9 @@ Task<Status> ConsumedRunWriter::PrepareCommit(Transaction& transaction) {
 
 Task<Status> ConsumedRunWriter::ConsumeInRecords(Transaction& transaction,
                                                  bool may_use_allocation_log, PoolEdit edit_pool) {
-  Semaphore::Permit permit = co_await records_.WaitForEdits();
-  co_return co_await ConsumeWithPermit(transaction, std::move(permit), may_use_allocation_log,
-                                       std::move(edit_pool));
-}
-
-Task<Status> ConsumedRunWriter::ConsumeWithPermit(Transaction& transaction,
-                                                  Semaphore::Permit permit,
-                                                  bool may_use_allocation_log, PoolEdit edit_pool) {
   std::vector<BlockRun>& allocation_log_runs = transaction.GetAllocationLog().consumed_runs;
   const std::vector<BlockRun> runs = std::exchange(allocation_log_runs, {});
-  PoolRecords::Edits edits = records_.BeginEdits(transaction, std::move(permit));
+  PoolRecords::Edits edits = co_await records_.BeginEdits(transaction);
   if (runner_.GetChannel().IsRevoked()) {
     co_return MakeError(ErrorKind::kRevoked);
   }

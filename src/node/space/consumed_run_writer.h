@@ -27,9 +27,6 @@ class ConsumedRunWriter {
   Task<Status> LimitRunCount(size_t max_count);
 
  private:
-  // ConsumeInRecords, with the result of PoolRecords::WaitForEdits.
-  Task<Status> ConsumeWithPermit(Transaction& transaction, Semaphore::Permit permit,
-                                 bool may_use_allocation_log, PoolEdit edit_pool);
   Task<Status> Checkpoint();
   [[nodiscard]] bool HasAllocationLogRoom(size_t count) const;
   void ReserveAllocationLogRuns(Transaction& transaction, size_t count);

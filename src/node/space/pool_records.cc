@@ -103,11 +103,7 @@ std::vector<uint64_t> PoolRecords::GetGroups() const {
 }
 
 Task<PoolRecords::Edits> PoolRecords::BeginEdits(Transaction& transaction) {
-  co_return BeginEdits(transaction, co_await mutex_.Acquire());
-}
-
-PoolRecords::Edits PoolRecords::BeginEdits(Transaction& transaction, Semaphore::Permit permit) {
-  transaction.Hold(std::move(permit));
+  transaction.Hold(co_await mutex_.Acquire());
   Edits edits;
   // A commit with an unknown outcome revokes the channel and leaves `records_` out of date.
   if (!runner_.GetChannel().IsRevoked()) {
@@ -117,7 +113,7 @@ PoolRecords::Edits PoolRecords::BeginEdits(Transaction& transaction, Semaphore::
                   [&](const BlockRun& run) { return IsInDamagedRecord(run); });
     RemoveConsumedRuns(transaction.GetAllocationLog().checkpointed_runs, edits);
   }
-  return edits;
+  co_return edits;
 }
 
 BlockMask& PoolRecords::EditBlocks(Edits& edits, uint64_t group) const {

@@ -34,10 +34,8 @@ class PoolRecords {
   // Holds `mutex_` for the rest of the attempt, and returns the edits that checkpoint the
   // allocation log.
   Task<Edits> BeginEdits(Transaction& transaction);
-  // Likewise, with the result of WaitForEdits.
-  Edits BeginEdits(Transaction& transaction, Semaphore::Permit permit);
   // Returns once the transactions that have called BeginEdits so far have ended.
-  Task<Semaphore::Permit> WaitForEdits() { return mutex_.Acquire(); }
+  Task<> WaitForEdits() { co_await mutex_.Acquire(); }
   // Returns the entry of `edits` for `group`, adding it if needed.
   BlockMask& EditBlocks(Edits& edits, uint64_t group) const;
   void RemoveConsumedRuns(std::span<const BlockRun> runs, Edits& edits) const;

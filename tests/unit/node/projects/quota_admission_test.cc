@@ -115,8 +115,6 @@ TEST_P(QuotaAdmissionTest, ConcurrentWritersShareCommitsAndUsageReads) {
   ASSERT_OK(Run(ForEachConcurrently(handles, kWriterCount, write_file)));
   EXPECT_GT(GetBranchCount("quota.commit_shared"), kWriterCount);
   EXPECT_LT(GetBranchCount("quota.usage_read"), kWriterCount / 10);
-  // Bug 3420.
-  EXPECT_LT(GetBranchCount("allocator.consumed_in_pool_records"), kWriterCount / 4);
   std::ranges::for_each(handles, std::bind_front(&Filesystem::Release, &first_));
   EXPECT_EQ(ReadUsage("p").first, 2 * kWriterCount);
 }

@@ -1,13 +1,29 @@
-# Bug 2714: a node with 15,000 open files hangs after a pause
-
-**State:** open. No fix has been tried.
+# Bug 2714: a node with 15,000 open files hung after a pause
 
 **Found by** an independent model tester of 0.4.0.
 
-**Symptom.** After its rejoin, the node uses a full core for over a minute, and calls time out.
+**Symptom.** After its rejoin, the node used a full core for over a minute, and calls timed out.
 
-**Cause,** from reading the code. `EndPinWithoutPages` polls every 2 ms for each pinned file, which also delays the heartbeats.
+**Cause.** The report blamed pins that outlast the permits of `RestoreExpiredSize`. A profile showed that most work never took those permits. `KeyHolder::StartSession` ran the handlers of all
+keys at once. Each found its size expired, started a shrink of its own, and polled every 2 ms in two tasks. Each shrink also searched all handles of the node.
 
-**Proposed fix.** Wake it by an event, and hold the restoration's permit until the pin has ended.
+**Fix.**
 
-**Test.** `tests/regression/bug_2714_rejoin_with_many_open_files.py`, an expected failure.
+- 64 handlers of each kind run at a time.
+- A push leaves an expired size of a read-only file to `RestoreExpiredSize`.
+- `EndPinWithoutPages` waits for an event, and a file lists its own readable handles.
+- Each key write visited its whole row three times. Beyond 1,024 keys in a row, a write now only adds the new keys (`KeyRow::ExtendList`). Shorter rows still take that time: 38% of the node's profile early in 150,000 opens.
+
+These were not measured apart. One run each, with 1 ms of latency, on a machine whose cores were overcommitted about five times:
+
+| open files | | first new file, from `SIGCONT` | later ones | the node's memory |
+| --- | --- | --- | --- | --- |
+| 15,000 | before | none within 25 s | | 105 MB, then 518 MB |
+| 15,000 | after the first three changes | 1.2 s | 0.01 to 0.14 s | 104 MB, then 132 MB |
+| 150,000 | after | **10.9 s**, about 8 s after the rejoin | 0.03 to 1.2 s | 501 MB, then 737 MB |
+
+**Missed.** The aim was 5 s also for 150,000 files. The node got 5.7 s of CPU time in the first 13 s, and 47% of a profile in that time was `RecordExpiredSize` and its searches of a `std::map`.
+A quiet machine was not tried. The refresh of all sizes had not ended after two minutes, and kept the node at half a core. An expired size causes requests, but a file with an `O_APPEND` handle has none,
+so its old size now lasts until its key's turn. The next steps would be to refresh those first, and to record only the sizes that a pass of the watchdog has newly raised.
+
+**Tests.** Case 2714, `KeyOverflowTest.RejoinRefreshesTheSizesOfAFewFilesAtATime`, and `LongKeyRowTest` with its mutant.

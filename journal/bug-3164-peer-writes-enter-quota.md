@@ -1,15 +1,16 @@
-# Bug 3164: a directory's rename brings a peer's buffered writes past a quota
+# Bug 3164: a directory's rename brought a peer's buffered writes past a quota
 
 **Found by** an independent model tester. It is the rest of [bug 3160](bug-3160-buffered-writes-enter-quota.md), and release 0.4.0 has it too.
 
-**Symptom.** One node writes 21 MB to `job/output` and keeps it open. Another renames `job` into a project with a limit of 4 MB, which then reports 21 MB.
+**Symptom.** One node writes 21 MB to `job/output` and keeps it open. Another renames `job` into a project with a limit of 4 MB, which then reported 21 MB.
 
-**Promise.** Q1: a project exceeds its quota by at most 1%, or by one call per writing thread, on all nodes.
+**Cause.** `DirectoryTransfers::CountMissingTree` committed only its own node's writes, and the count read committed inodes.
 
-**Cause.** By reading: `DirectoryTransfers::CountMissingTree` commits only its own node's writes, and the count reads committed inodes.
+**Fix.** The count requests the commit of each inode that a peer has locked, as a `stat` does. That alone did not fix the case: the rename's first attempt did not know the new quota yet, and later attempts
+reused its count. The tree is now counted again then.
 
-**Proposed fix.** Make the count request the commit of each inode that a peer has locked, as a `stat` does.
+**Cost.** Such a rename waits for the writers, and for the takeover of a dead one.
 
-**Test.** Case 3164. The control calls `fsync` first.
+**Remainder,** by reading. What a peer writes between the count of its file and the rename's cut is not checked.
 
-**State:** open.
+**Tests.** Case 3164, and `QuotaAdmissionTest.MovedDirectoryBringsTheBufferedWritesOfAPeer` with its mutant.

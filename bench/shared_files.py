@@ -79,6 +79,9 @@ def measure_writer(record_size: int, flags: int, follower: str, cluster: Cluster
     with ExitStack() as stack:
         if follower == "idle":
             stack.enter_context(cluster.paths[1].open("rb"))
+        elif follower == "idle_nodes":
+            for path in cluster.paths[1:]:
+                stack.enter_context(path.open("rb"))
         elif follower == "tail":
             tail = subprocess.Popen(["tail", "-f", cluster.paths[1]], stdout=subprocess.DEVNULL)
             stack.enter_context(tail)
@@ -179,11 +182,13 @@ LOADS: dict[str, tuple[int, Callable[[Cluster], str]]] = {
         f"{writer}_beside_{follower}": (2, partial(measure_writer, record_size, flags, follower))
         for writer, record_size, flags in (
             ("ingest", 128 << 10, 0),
+            ("large_ingest", 16 << 20, 0),
             ("log", 100, 0),
             ("synced_log", 100, os.O_DSYNC),
         )
         for follower in ("nothing", "idle", "tail")
     },
+    "log_beside_idle_nodes": (16, partial(measure_writer, 100, 0, "idle_nodes")),
     "shared_log": (64, measure_shared_log),
     "counter": (8, partial(measure_counter, True)),
     "counter_with_open": (8, partial(measure_counter, False)),

@@ -81,7 +81,7 @@ def check_append_with_file_size_limit(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=True)
 
 
-@register_case(wrong_result="the file position: 'EFBIG',")
+@register_case()
 def check_limit_set_after_open(cluster):
     expect_append_within_limit(cluster, is_limit_set_before_open=False)
 

@@ -2,14 +2,26 @@
 
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
+
+#include "frontend/kernel/kernel.h"
 
 namespace diskbound {
 
 static_assert(std::atomic_ref<RegisteredFile>::is_always_lock_free &&
               std::atomic<Instant>::is_always_lock_free);
+
+// The kernel checks an append against RLIMIT_FSIZE before any request, and sends SIGXFSZ.
+uint64_t GetMaxExpiredSize(pid_t thread_id) {
+  rlimit limit{};
+  if (prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0) {
+    return kExpiredSize;
+  }
+  return std::clamp<uint64_t>(limit.rlim_cur / 2, 1, kExpiredSize);
+}
 
 Result<CacheRegistry*> CacheRegistry::Create() {
   void* const memory = mmap(nullptr, sizeof(CacheRegistry), PROT_READ | PROT_WRITE,
@@ -27,6 +39,16 @@ void CacheRegistry::StoreFile(size_t slot_index, RegisteredFile file) {
 
 RegisteredFile CacheRegistry::LoadFile(size_t slot_index) {
   return std::atomic_ref(slots_.at(slot_index));
+}
+
+void CacheRegistry::StoreWriter(size_t slot_index, pid_t thread_id) {
+  if (slot_index < kCapacity) {
+    std::atomic_ref(writer_thread_ids_.at(slot_index)) = thread_id;
+  }
+}
+
+pid_t CacheRegistry::LoadWriter(size_t slot_index) {
+  return std::atomic_ref(writer_thread_ids_.at(slot_index));
 }
 
 void CacheRegistry::RecordRaisedSize(size_t slot_index, uint8_t size_bits) {

@@ -23,6 +23,9 @@ struct alignas(uint64_t) RegisteredFile {
   uint64_t expired_size_bits : 6;
 };
 
+// Returns the highest size to which the watchdog may raise a file that `thread_id` can write.
+uint64_t GetMaxExpiredSize(pid_t thread_id);
+
 // A process that InvalidateOrphanedPages has ended.
 struct TerminatedMapper {
   pid_t process_id;
@@ -40,6 +43,9 @@ class CacheRegistry {
 
   void StoreFile(size_t slot_index, RegisteredFile file);
   [[nodiscard]] RegisteredFile LoadFile(size_t slot_index);
+  // The thread of the file's last writable open, or 0. It can lower its RLIMIT_FSIZE at any time.
+  void StoreWriter(size_t slot_index, pid_t thread_id);
+  [[nodiscard]] pid_t LoadWriter(size_t slot_index);
   // The watchdog records `expired_size_bits` for each size that it raises.
   void RecordRaisedSize(size_t slot_index, uint8_t size_bits);
   // Returns the highest value recorded since the previous call, or 0.
@@ -66,6 +72,7 @@ class CacheRegistry {
   size_t taken_mapper_count_ = 0;
   // The mapping is zeroed, and an initializer would allocate all of it.
   std::array<RegisteredFile, kCapacity> slots_;
+  std::array<pid_t, kCapacity> writer_thread_ids_;
   std::array<uint8_t, kCapacity> raised_size_bits_;
   std::array<TerminatedMapper, 1 << 16> terminated_mappers_;
 };

@@ -1,25 +1,12 @@
 #include "frontend/kernel/page_expiry.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 
 namespace diskbound {
-namespace {
-
-// The kernel checks an append against RLIMIT_FSIZE before any request, and sends SIGXFSZ.
-uint64_t GetMaxExpiredSize(pid_t thread_id) {
-  rlimit limit{};
-  if (prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0) {
-    return kExpiredSize;
-  }
-  return std::clamp<uint64_t>(limit.rlim_cur / 2, 1, kExpiredSize);
-}
-
-}  // namespace
 
 void PageExpiry::RegisterHandle(KernelInode inode, int flags, pid_t thread_id) {
   // The node can be paused directly after this handle's reply.
@@ -40,6 +27,7 @@ void PageExpiry::RegisterHandle(KernelInode inode, int flags, pid_t thread_id) {
   if ((flags & O_ACCMODE) != O_RDONLY) {
     open_inode.max_expired_size =
         std::min(open_inode.max_expired_size, GetMaxExpiredSize(thread_id));
+    helper_.GetRegistry().StoreWriter(open_inode.slot_index, thread_id);
   }
   StoreInode(open_inode);
 }
@@ -52,6 +40,9 @@ void PageExpiry::UnregisterHandle(uint64_t node_id, int flags) {
   if (open_inode.writable_handle_count == 0) {
     open_inode.has_appender = false;
     open_inode.max_expired_size = kExpiredSize;
+    if ((flags & O_ACCMODE) != O_RDONLY) {
+      helper_.GetRegistry().StoreWriter(open_inode.slot_index, 0);
+    }
   }
   StoreInode(open_inode);
   // Pages may remain, but the next open drops them.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <fstream>
 #include <iterator>
 
@@ -125,11 +126,16 @@ void CacheExpiration::RaiseSizes() {
   registry_.raise_sequence_number |= 1;
   for (const auto& [index, file] : files) {
     files_.erase(index);
-    if (registry_.LoadFile(index) == file && registry_.expiry_time.load() <= expiry_time_) {
-      registry_.RecordRaisedSize(index, file.expired_size_bits);
+    uint8_t size_bits = file.expired_size_bits;
+    if (const pid_t thread_id = registry_.LoadWriter(index)) {
+      size_bits = std::min<uint8_t>(size_bits, std::bit_width(GetMaxExpiredSize(thread_id)) - 1);
+    }
+    if (size_bits > 0 && registry_.LoadFile(index) == file &&
+        registry_.expiry_time.load() <= expiry_time_) {
+      registry_.RecordRaisedSize(index, size_bits);
       std::ignore = ExecuteHelperCall(mount_, {{.type = HelperCall::Type::kRaiseSize,
                                                 .node_id = file.node_id,
-                                                .size = uint64_t{1} << file.expired_size_bits}});
+                                                .size = uint64_t{1} << size_bits}});
     }
   }
   ++registry_.raise_sequence_number;

@@ -180,10 +180,17 @@ Task<Status> KernelCache::SetSize(InodeId id, AttributeReader read_attributes) {
 }
 
 Task<bool> KernelCache::TryRaiseSize(InodeId id, SizeWaiter wait_for_size) {
-  const FileList files = FindFiles(id);
-  const uint64_t outdate_count = files.empty() ? 0 : files.front()->outdate_count;
+  // A reference would carry the state of a file that is closed meanwhile into its next open.
+  std::weak_ptr<CachedFile> initial_file;
+  uint64_t outdate_count = 0;
+  if (const FileList initial_files = FindFiles(id); initial_files.size() == 1) {
+    initial_file = initial_files.front();
+    outdate_count = initial_files.front()->outdate_count;
+  }
   const std::optional<uint64_t> size = co_await wait_for_size();
-  if (!size || files.size() != 1 || (suspends_sizes_ && MaySuspendSize(*files.front()))) {
+  const FileList files = FindFiles(id);
+  if (!size || files.size() != 1 || files.front() != initial_file.lock() ||
+      (suspends_sizes_ && MaySuspendSize(*files.front()))) {
     co_return false;
   }
   CachedFile& file = *files.front();

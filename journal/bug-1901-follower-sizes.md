@@ -74,4 +74,4 @@ That also ends bug 2510. `regression.1901.*` fails on 0.4.0, and the cases of bu
 | round trips per write (`bench/command_costs`) | 0.0 | 18.6 | 11.1 |
 
 The rates are single runs of `bench/shared_files.py` at a load average of up to 170, where the ingest alone reached 288 MB/s. Each write still needs a commit, the reader's poll
-and its receipt, so no cheaper push comes near the suspension.
+and its receipt, so no cheaper push comes near the suspension. It later fell to [four round trips](cheap-size-pushes.md).

@@ -11,6 +11,6 @@
 **Cost.** With the default settings, each lock and each unlock in a loop is a commit again, eight round trips for the pair. A counter under `flock` on 8 nodes makes 73 updates a second
 in virtual time, where `SharedFilesTest.CounterThroughOpenDescriptors` required 120; it now requires 65. `read_leases=on` keeps the delegations.
 
-**A way to win that back.** The head of a queue could keep exactly the lock that it has released, for its time slice. A failure would then delay only requests that conflict with it.
+[Cheaper commits](flock-without-delegations.md) later won back a part of that, and the test requires 120 again.
 
 **Test.** `DelegationWithoutLeaseTest.CrashInALoopOfLocksDelaysNoLock`, with the mutant `delegation_only_with_lease`. Two tests of delegated grants moved to the fixture with read leases.

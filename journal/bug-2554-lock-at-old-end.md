@@ -29,3 +29,6 @@ A publish stayed at 10.4 round trips and 4 CAWs, and went from 10.4 to 11.2 read
 
 The wrong guess was that command counts were the whole cost. Each holder of the key must answer a recall before any change of the size, so a failed node with a write-only descriptor blocked its peers until its takeover.
 13 fault tests failed. A failed waiter for a lock file that a shell had opened with `>` delayed every peer's `open` by 16 s (bug 3142, `regression.3142.*`). The key was undone, because the results that it corrected leave the stored data right.
+
+A key for which peers wait only briefly would avoid those delays. It was not built: it needs a clock, and every node that extends a file beside a peer's write-only descriptor would commit each write.
+Even with [the cheaper push](cheap-size-pushes.md), that allows 240 writes a second instead of 30,000.

@@ -14,4 +14,4 @@ Beside a writable one, `copy_file_range` within the file gave `EINVAL` just afte
 **Cost.** A peer's truncation of such a file waits for the shrink, and hands over its write lock for that.
 
 **What remains.** The wait ends after 500 ms, because the shrink's pin needs the write lock, which a peer with writable pages cannot release during its truncation.
-The kernel has the old size until the shrink ends.
+The kernel has the old size until the shrink ends. [Bug 3143](bug-3143-size-after-mapped-truncation.md) later removed that cause for ordinary callers.

@@ -25,7 +25,9 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 
 **Cost.** One `prlimit` call per writable open. Bug 204 returns for offsets beyond that lower size, which is over a quarter of the limit.
 
-**Left.** A limit is unknown if it is set after the open or belongs to another process (`limit_set_after_open` is an expected failure).
+**Later.** The watchdog reads the limit of the last writable opener again when it raises the size. `limit_set_after_open` was an expected failure, and passes.
+
+**Left.** A limit is unknown if it is set after the raise, or after the open by any other thread than the last opener, or if that thread has ended. No test shows these.
 The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`
 (`append_mode_set_after_open` is an expected failure).
 
@@ -46,7 +48,7 @@ one that had expired, because it read it twice. It now reads it once.
 **Cost.** None on a healthy node. While its last heartbeat is over 13 s old, a writable open waits for up to two heartbeat intervals. If none succeeds by then,
 its `RWF_APPEND` can give `EINTR`, as for an older descriptor.
 
-## Why the two cases stay open
+## Why the rest stays open
 
-The watchdog could spare every file with a writable handle. Both expected failures would end, but a paused node would then report the old end of each file that is open with `O_RDWR`
+The watchdog could spare every file with a writable handle. These cases would end, but a paused node would then report the old end of each file that is open with `O_RDWR`
 (bug 204), which `204.writable_descriptor_with_file_size_limit` forbids. That silently shortens a copy, whereas these cases leave the stored data right.

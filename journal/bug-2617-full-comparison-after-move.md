@@ -11,3 +11,5 @@
 lost copy.
 
 **Test.** `bug_2617_full_comparison_after_move.py` and `bug_2903_full_comparison_after_move.py`.
+
+**Not reproduced.** About 120 random sequences of a directory's moves between two projects, changes, removals and snapshots caused no full comparison. So that remainder has no expected failure.

@@ -38,7 +38,7 @@ ln -s /usr/share/base-passwd/passwd.master "$root/etc/passwd"
 cp -a /etc/alternatives "$root/etc/"
 cp "$unpacked/bin/busybox" "$root/"
 mapfile -t modules < <(modprobe --dirname "$unpacked" --set-version "$version" --show-depends --all \
-  virtio_pci 9pnet_virtio 9p fuse loop tcp_diag virtio_blk crc32c_generic ext4 |
+  virtio_pci 9pnet_virtio 9p fuse loop overlay tcp_diag virtio_blk crc32c_generic ext4 |
   awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }')
 cp "${modules[@]}" "$root/modules/"
 printf '%q ' "$@" >"$root/command"

@@ -5,6 +5,8 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 
+#include "frontend/callers/capabilities.h"
+
 namespace diskbound {
 namespace {
 
@@ -254,8 +256,9 @@ Task<bool> CallTracker::IsInPermissionCheck(pid_t thread_id, const TrackedCall& 
   if (absl::StrContains(stack, " fuse_permission+")) {
     co_return true;
   }
-  // Only root can read the stack. Without it, the system call decides.
-  co_return !absl::StrContains(stack, " vfs_getattr") && call.call.ChecksOnlyPermissions();
+  // A tail call can omit vfs_getattr. Only root can read the stack; without it, the call decides.
+  co_return !absl::StrContains(stack, " vfs_getattr") && !IsOverlayStack(stack) &&
+      call.call.ChecksOnlyPermissions();
 }
 
 Task<> CallTracker::CloseIdleCounters() {

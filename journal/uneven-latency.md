@@ -79,3 +79,5 @@ a pause of all writers that the heartbeats announce.
 | slow, 4,000 MB/s offered | | | 114 → 112 | 7.7 → 7.6 |
 
 An array that serves a long queue out of order has jitter that grows with its load. The estimator then hides part of a real queue, and commits share fewer CAWs. No such array was measured.
+
+The result is **not confirmed through mounts**. Three alternating runs on 8 mounts lost 28 to 57% of their CPU time to the host, and scenes took 2 to 12 s with either version.

@@ -72,3 +72,6 @@ not be acknowledged from a clone takes one more round trip, and a publish has th
 | The intents' check runs beside the commit, on one path. | 3 of 6 | The commit is sent before the data is confirmed. If the check then has no answer, the node must end its incarnation, so an ordinary path failure would cost its locks. |
 
 The model charges an INQUIRY as much as a write with FUA. An array answers it from its controller's memory, so the real cost is probably lower. None was measured.
+
+The first version of the overlapping checks opened no real LUN at all. It compared the time of the next check, read from the clock, with an earlier reading,
+so that time was always in the future. A virtual clock stands still between the two readings, and only the tests against LIO failed.

@@ -37,7 +37,11 @@ def expect_sigkill_ends_syncfs(cluster, has_other_caller):
         other = cluster.start_client()
         other.start_call(call_syncfs, other.run_call(os.open, root, os.O_RDONLY))
     time.sleep(2)
-    assert get_process_state(process_id) in "DS", "the call does not wait"
+    # A waiting thread is runnable whenever a timer wakes it.
+    deadline = time.monotonic() + 30
+    while get_process_state(process_id) not in "DS":
+        assert time.monotonic() < deadline, "the call does not wait"
+        time.sleep(0.1)
     os.kill(process_id, signal.SIGKILL)
     deadline = time.monotonic() + 10
     while get_process_state(process_id) != "Z" and time.monotonic() < deadline:

@@ -18,15 +18,15 @@ class RefusedSectorTest : public FencingModeTest {
   const EntryName entry = {cluster.GetRoot(), "file"};
 };
 
-// Closes `writer` while the LUN refuses its commit with `status`.
-void LoseWrites(SimulatedCluster& cluster, const Operation& writer, IoStatus status) {
+// Closes `writer` while the LUN refuses its commit with `status`. Only a full pool keeps the
+// writes.
+void FailClose(SimulatedCluster& cluster, const Operation& writer, IoStatus status) {
   const bool is_pool_full = status == IoStatus::kNoSpace;
   ASSERT_EQ(cluster.Run(0, {.type = kFlush, .opener = &writer}).error, is_pool_full ? ENOSPC : EIO);
-  // After ENOSPC, the writes last as long as a handle.
   if (is_pool_full) {
     cluster.Release(writer);
-    ASSERT_OK(cluster.WaitUntil([&] { return cluster.GetNode(0).filesystem->GetLossCount() == 1; },
-                                cluster.GetLeasePeriod(), "the loss"));
+    cluster.GetWorld().RunFor(cluster.GetLeasePeriod() / 2);
+    ASSERT_EQ(cluster.GetNode(0).filesystem->GetLossCount(), 0);
   }
 }
 
@@ -38,18 +38,21 @@ void ExpectReportByNewHandle(SimulatedCluster& cluster, const EntryName& entry, 
     plan.refusal_status = status;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
-  ASSERT_NO_FATAL_FAILURE(LoseWrites(cluster, writer, status));
+  ASSERT_NO_FATAL_FAILURE(FailClose(cluster, writer, status));
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   cluster.Heal();
-  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, EIO);
+  const bool is_lost = status != IoStatus::kNoSpace;
+  EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, is_lost ? EIO : 0);
   EXPECT_EQ(cluster.Run(0, {.type = kSync, .opener = &reader}).error, 0);
+  EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = writer.inode}).attributes.size,
+            is_lost ? 0 : 5000);
 }
 
 TEST_P(RefusedSectorTest, NewHandleReportsALossThatTheInodeDoesNotShowYet) {
   ExpectReportByNewHandle(cluster, entry, IoStatus::kFailed);
 }
 
-TEST_P(RefusedSectorTest, NewHandleReportsALossOnAFullThinPool) {
+TEST_P(RefusedSectorTest, NewHandleCommitsTheWritesThatAFullThinPoolHasRefused) {
   ExpectReportByNewHandle(cluster, entry, IoStatus::kNoSpace);
 }
 
@@ -72,7 +75,7 @@ void ExpectReportOfSecondLoss(SimulatedCluster& cluster, const EntryName& entry,
     plan.refusal_status = status;
   };
   cluster.RecordFault(cluster.GetLeasePeriod());
-  ASSERT_NO_FATAL_FAILURE(LoseWrites(cluster, first, status));
+  ASSERT_NO_FATAL_FAILURE(FailClose(cluster, first, status));
   if (status != IoStatus::kNoSpace) {
     ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &first}).error, EIO);
   }
@@ -197,7 +200,7 @@ void ExpectReportAcrossTakeover(SimulatedCluster& cluster, const EntryName& entr
     held_count += plan.is_held ? 1 : 0;
   };
   cluster.RecordFault(3 * cluster.GetLeasePeriod());
-  ASSERT_NO_FATAL_FAILURE(LoseWrites(cluster, writer, status));
+  ASSERT_NO_FATAL_FAILURE(FailClose(cluster, writer, status));
   const Operation& reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   const Operation& second_reader = cluster.Run(0, {.type = kOpen, .inode = writer.inode});
   holds_commands = true;

@@ -115,7 +115,7 @@ Task<Status> Path::ShareIdentityCheck(uint64_t earlier_number, Instant deadline,
     }
     const bool needs_check = !has_passed && is_in_service_ &&
                              shared_checks_.upper_bound(earlier_number) == shared_checks_.end();
-    const std::optional<Instant> start_time = needs_check ? GetNextCheckTime() : std::nullopt;
+    const std::optional<Instant> start_time = needs_check ? GetNextCheckTime(now) : std::nullopt;
     if (start_time && *start_time <= now) {
       CO_RETURN_IF_ERROR(co_await RunSharedCheck(timeout));
     } else {
@@ -125,9 +125,9 @@ Task<Status> Path::ShareIdentityCheck(uint64_t earlier_number, Instant deadline,
   co_return MakeError(ErrorKind::kUnavailable, "path {} has not confirmed its LUN", info_.name);
 }
 
-std::optional<Instant> Path::GetNextCheckTime() const {
+std::optional<Instant> Path::GetNextCheckTime(Instant now) const {
   if (shared_checks_.empty()) {
-    return runtime_.Now();
+    return now;
   }
   if (std::ssize(shared_checks_) >= kMaxSharedCheckCount || IsStalled() ||
       GetFreeSlotCount(Priority::kMetadata) < kMaxCommandsPerCheck) {

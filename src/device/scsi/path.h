@@ -129,7 +129,7 @@ class Path : public std::enable_shared_from_this<Path> {
   Task<Status> ShareIdentityCheck(uint64_t earlier_number, Instant deadline, Duration timeout);
   [[nodiscard]] size_t GetFreeSlotCount(Priority priority) const;
   // When the next shared check may start, or nothing if a running one must end first.
-  [[nodiscard]] std::optional<Instant> GetNextCheckTime() const;
+  [[nodiscard]] std::optional<Instant> GetNextCheckTime(Instant now) const;
   Task<Status> RunSharedCheck(Duration timeout);
   static Task<> RunConcurrentCheck(std::shared_ptr<Path> path, uint64_t earlier_number,
                                    Duration timeout);

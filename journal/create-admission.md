@@ -38,6 +38,26 @@ creates that took more.
 The p99 of the last two rows omits the tiles that were still waiting at the end. In a closed loop the mean is the threads divided by the rate, so no design can keep it low.
 One node alone with 64 threads, whose LUN has CAWs to spare, rose from 918 (3.44) to 1,276 (2.01), with `--warmup 0.3 --duration 0.5`.
 
+### On 64 mounts
+
+ce68e21a against a9a60cc4, which also has other changes, alternated three times on an idle 32-core machine. Both ran the load of `peak` for 8 s, from the later
+commit's load generator (`cluster up --node-binary`). The data verified, and `fsck` was clean.
+
+| | tiles/s | from 2 to 8 s | CAWs per tile | p99 (s) |
+| --- | --- | --- | --- | --- |
+| before, 16 threads | 9,567; 9,966; 9,692 | 10,199; 10,402; 10,176 | 1.54–1.55 | 0.37–0.40 |
+| before, 64 | 6,156; 6,274; 6,227 | 6,981; 7,099; 7,092 | 2.78–2.83 | 3.7–3.8 |
+| after, 16 | 10,179; 9,966; 9,688 | 10,641; 10,439; 10,173 | 1.54–1.55 | 0.37–0.39 |
+| after, 64 | 8,181; 8,371; 8,238 | 9,907; 10,204; 9,938 | 1.59 | 2.6 |
+
+**The target of 90% is missed over the whole run**, with 80 to 85% instead of 63 to 64%. From the third second to the eighth it is 93 to 98%. Two periods stand in the way:
+
+- The first 2 s have 5,600 to 5,900 tiles/s, against 8,200 to 8,800. The node then opens call counters for four times the threads; that share was not measured.
+- After the eighth second, the waiting tiles finish at about 3,600 a second. In virtual time most of them wait for the busiest directories, which take one change at a time.
+
+**256 threads on 64 mounts gave no result.** With 16,384 threads, the load generator aborted in all three runs with "failed to register TLS destructor: out of memory". The cause was not traced.
+The limit on a process's mappings is a suspect. It had run that many once on another machine, before its threads allocated their buffers at the start.
+
 ## The limit per node
 
 Each row has two permits per directory. Small rig; before, 16 threads gave 3,222 (1.55).

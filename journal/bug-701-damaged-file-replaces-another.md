@@ -16,3 +16,6 @@ A rename to an unused name still succeeds. That destroys nothing, and equals a f
 
 The first attempts to show it all gave `EIO` from `rename`, and nearly refuted it. They created the file with mode 0777, and a lookup
 reads the inode of an executable.
+
+The rename's lookup later took that read over, until deferred intents began to answer it. `CheckInodeIntact` now does it for a rename that
+replaces a file; see [publish-round-trips.md](publish-round-trips.md).

@@ -71,7 +71,7 @@ for 2 more reads per tile, and with it 1.1 ms, in a load that deleted each tile 
 A peer aborts a deferred intent before it changes what that covers, and the walk reads the node's journal anyway. So that read is an exact proof for both names
 and the inode, without the clock that rule D14 needs. It saves no round trip of the median, but three reads, and the second round trip after a split or a peer's change of the leaf.
 
-**It brought [bug 701](bug-701-damaged-replacement.md) back** for one commit. The lookup had become the only read of the new inode, so a file with a
+**It brought [bug 701](bug-701-damaged-file-replaces-another.md) back** for one commit. The lookup had become the only read of the new inode, so a file with a
 damaged inode replaced a readable one. The case `701.damaged_file_replaces_no_other` showed it. A replacing rename now reads that sector beside its intents.
 
 ### The directory's times

@@ -218,3 +218,40 @@ of the open bugs of 0.4.0. It built nothing. Verdicts are by reading unless a ru
 | `116`, `226`, `948` and `1203` expect refusals; `1501` calls `setsid`; restricted nodes set `allow_unsupported_host` | Justified by the fixes of 116, 226 and 2440. Each refusal has a test. |
 | `309` polls with `access`; `2561` polls instead of sleeping; `2659` advances a clock first; `2922` repeats its statement; merged duplicates; mutants that follow the code | As strict. |
 | The manual | Weaker only by a stated fix: followers (1901), repeated locks (2431), `MAP_SHARED` without root (116), io_uring (226), `ENFILE` (227), a move's count (2706), and the waits and refusals of `remove-tree` (2658, 2711, 2854). The bound of quotas now also excepts hard links, which is an open bug. |
+
+## The fixes of starvation, growth and lost writes
+
+A model that wrote none of the changes read every change from 0868e8e6 to d32d6f7c to existing tests, checkers, mutants, limits and promises. It built and ran nothing.
+
+### Weaker
+
+| change | what could pass | what restores it |
+| --- | --- | --- |
+| `NodesMoveDirectoriesBetweenProjectsInTurn` replaces `2705`, with 15 s of load instead of 45 | A node that is starved for as long as the load lasts, because the limit is still 20 s. The old code fails it only because it is far slower. | 45 s of load. |
+| `PinningNodeReadsOnlyQueuesWithNewOrphans` replaces `2712` | Any other reads of an idle node with 5,500 open files. The test is exact for one orphan queue, but has 3 nodes and 340 files, and no limit on the total. The total was 4.3 MB/s, of the 6.25 allowed. | The deleted case, without `wrong_result`. |
+| `2705` and `2710` run only in virtual time | A timeout in the kernel, the ioctl or the command. `2710` keeps its nodes, latency and limit. Each case passed once on real mounts, with an earlier version of the fix. | Both cases, without `wrong_result`. |
+| The mutant `receipt_follows_kernel_size` removes only the fallback of `FollowSize` | A suite that misses a receipt before the kernel's size in `TryRaiseSize`, which is now the usual path. `FollowedFileTest` asserts that size, but no mutant shows that it would fail. | A mutant that skips `UpdateKernelSize` there. |
+| `DeferredErrorsAreCountedInStatusAndMetrics` publishes no file | A data write or commit that fails, or is not repeated, after it has received a deferred error. The publish had to go, since bug 1509's fix refuses it. Only idle nodes now receive the error. | A test of the device: a write that receives it succeeds, and is stored. |
+| The bound of quotas excepts files without a name, instead of deleted files | The excess of `O_TMPFILE` files on several nodes. Bug 2432 was already a known issue, and now has an expected failure. | A fix of that bug. The new text is none. |
+| `posix.md` excepts a read beside a store to a mapping, `EAGAIN` without a conflict, some orphans, some permissions and some waits | Nothing new in the product. Each links to the known issues, which gained one row: a rename between two links of a file. | Fixes of those bugs. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `710`, `FullThinPoolTest` and three cases of `RefusedSectorTest` expect the writes after a `close` with `ENOSPC`, instead of their loss | Justified by the fix of 710, and promise 1 is stronger. `710` keeps the former assertions after an unmount. The variants with a medium error keep the loss, and the first now also checks a peer's size. |
+| `OpenBugChangesContinueAfterADeferredError` became `ScsiDeferredErrorTest` | Stricter. It required the bug. The manual's new `EROFS` is the cost of the fix. |
+| The expected failures of 710, 969, 2440, 2509, 2704, 2707, 2713, 2714, 2981, 3081, 3082, 3143, 3144, 3164 and 3166 must pass | Stricter. `2707` allows 512 MB instead of 600. The remainders of 969, 2713, 3143 and 3164 have no expected failure. |
+| `2509` and `3081` lost their controls, and `3081` its `rm -r` | As strict. `3081` forbids each right alone, checks the exit code, and has a sandbox that must allow the removal. |
+| `2944` has its damaged file in a subdirectory, and waits for 3 inodes instead of 2 | As strict: the third is that directory. |
+| `2755` polls for up to 30 s until the caller sleeps | As strict. That is setup, and SIGKILL keeps its 10 s. |
+| `CounterThroughOpenDescriptors` requires 120 instead of 65 | Stricter. It also prints every command, which is left over from debugging. |
+| The slot has 449 bytes instead of 437 | A format change. The size stays exact. |
+| The mock target counts only whole granules; `AdmissionLoadTest` has a `DelayingPath`; `GetDelay` takes a jitter | As strict: each default gives the former behaviour. |
+| A seed fails if a transaction loses more than 16 attempts | Stricter. No mutant shows that this rule fires. |
+| The simulator's publish may look its names up, and simulated kernels prepare shrinks | As strict: half of the lookups are omitted, and node 1 keeps the former truncation. The fixed seeds run other histories, so the six in `PreviouslyFailedSeedTest` need not reach their bugs. CI shows whether seeds still catch their 19 mutants. |
+| The mutant `restart_after_wait_for_mark` is deleted | Justified: so is its code. Its test is unchanged, and `superseded_image_not_replaced` removes the new rule. |
+| The mutant `delta_moves_once` names another test | As strict. That test forces evictions and compares exact usages, and the former one remains. |
+| Six other mutants follow moved code | Each removes the same rule. |
+| The load generator's readers and deleters keep to one node | As strict: the same files are verified, on another node than their writer. Its figures are not comparable with earlier ones. |
+| The assumption of read leases names files that are being published, and the README names LUNs without reservations | As strict. `corner-cases.md` and promise 3 already said so. |

@@ -11,7 +11,7 @@ A trace of the commands in virtual time showed where the 11.5 went. Only two wer
 | --- | --- | --- |
 | The writer reads the key's row, because each commit ends the previous result. | 1 | It assumes holders while its previous push under this lock has found some. |
 | It reads the last block, which it has just written. | 1 | An append caches the last extent, and evicts the previous one. |
-| It writes the tree nodes. | 1 per level | They go out beside the intents. After a failure, the commit starts again in sequence. |
+| It writes the tree nodes. | 1 per level | They went out beside the intents. **That was undone** ([bug 3301](bug-3301-intent-before-tree-node.md)); the figures below still include it. |
 | It reads the group record in which it frees the old block. | 1 | It uses the cached record if one of its last three transactions has written it. |
 | Prepare and commit. | 2 | |
 | The watcher sleeps two round trips between polls. | up to 3 | It sleeps a sixteenth of the time since the last change. |

@@ -255,3 +255,11 @@ A model that wrote none of the changes read every change from 0868e8e6 to d32d6f
 | Six other mutants follow moved code | Each removes the same rule. |
 | The load generator's readers and deleters keep to one node | As strict: the same files are verified, on another node than their writer. Its figures are not comparable with earlier ones. |
 | The assumption of read leases names files that are being published, and the README names LUNs without reservations | As strict. `corner-cases.md` and promise 3 already said so. |
+
+### Changes after that review
+
+These are unreviewed.
+
+- Restored: the 45 s of `NodesMoveDirectoriesBetweenProjectsInTurn`, the case `2712`, and a mutant for `TryRaiseSize` (`receipt_follows_raised_size`).
+- [Bug 3301](bug-3301-intent-before-tree-node.md) undid an optimization, with its mutant `commit_waits_for_tree_nodes`. Its test now also requires that no intent precedes the tree node.
+  `AppendTakesFourRoundTrips` allows 5.5 round trips instead of 4.8 for large records, and 5 commands of the follower instead of 4. Both were limits on that optimization's speed.

@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import signal
 import struct
+import threading
 import time
 from pathlib import Path
 
@@ -340,6 +341,45 @@ def check_page_of_killed_watchdog_and_node(context):
 @register_case
 def check_page_of_killed_watchdog_and_helper(context):
     return load_after_simultaneous_kill(context, ["watchdog", "helper"])
+
+
+@register_case
+def check_page_of_killed_helper_beside_a_running_request(context):
+    """Bug 3302: the node invalidates its pages only after that request, which waits for node 2."""
+    server_pid = context.get_server_pid()
+    helper_pid = find_child_pid(server_pid, "diskbound-help")
+    pids = (find_child_pid(helper_pid, "fuse-watchdog"), helper_pid)
+    context.create_file(b"old")
+    mapping = mmap.mmap(context.open_file(0, os.O_RDONLY), 0, access=mmap.ACCESS_COPY)
+    assert mapping[:] == b"old"
+    peer_pid = int((context.get_cluster().directory / "run/node-2.pid").read_text())
+    loaded = mmap.mmap(-1, 3)
+    loaded[:] = b"new"
+
+    def load_page():
+        loaded[:] = mapping[:]
+
+    requester, loader = (
+        multiprocessing.get_context("fork").Process(target=function)
+        for function in (lambda: os.path.exists(context.get_path(0, "unsynced")), load_page)
+    )
+    os.write(context.open_file(2, os.O_WRONLY | os.O_CREAT, "unsynced"), b"data")
+    os.kill(peer_pid, signal.SIGSTOP)
+    threading.Timer(1, os.kill, (peer_pid, signal.SIGCONT)).start()
+    requester.start()
+    time.sleep(0.2)
+    try:
+        for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+            for pid in pids:
+                os.kill(pid, signal_number)
+        context.write_on_peer(b"new", 0)
+        loader.start()
+        loader.join(timeout=1)
+    finally:
+        context.kill_and_remount(server_pid)
+    requester.join()
+    loader.join()
+    return b"new", loaded[:]
 
 
 @register_case

@@ -111,11 +111,6 @@ TEST_F(SharedFilesTest, CounterThroughOpenDescriptors) {
       return IncrementAndUnlock(node, handle);
     });
   }
-  cluster->GetHooks().intercept_command = [this](const LunCommand& command, CommandPlan&) {
-    fmt::print("{:.2f} n{} k{} s{} len{} c{}\n", GetWorld().Now() / 1.0ms,
-               *std::optional(cluster->GetNodeIndex(*command.process)), int(command.kind),
-               command.sector, command.data.size(), increment_count_);
-  };
   EXPECT_GT(MeasureRate(3s), 120);
 }
 
@@ -294,9 +289,9 @@ class FollowedFileTest : public SharedFilesTest {
 TEST_F(FollowedFileTest, AppendTakesFourRoundTrips) {
   ASSERT_NO_FATAL_FAILURE(StartFollowers(1));
   EXPECT_LT(MeasureRoundTrips(100), 4.5);
-  EXPECT_LT(follower_command_count_, 4 * kRecordCount);
-  // Each of these splits the last extent.
-  EXPECT_LT(MeasureRoundTrips(10'000), 4.8);
+  EXPECT_LT(follower_command_count_, 5 * kRecordCount);
+  // These split the last extent, and the write of a tree node takes one more.
+  EXPECT_LT(MeasureRoundTrips(10'000), 5.5);
 }
 
 TEST_F(FollowedFileTest, ManyFollowersAddLittle) {

@@ -253,10 +253,19 @@ void HelperProcess::Stop() {
   }
 }
 
-void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) const {
+void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) {
   const auto has_killed_threads = [this] { return HasKilledThreads(process_id_); };
   if (has_exited_ || has_killed_threads()) {
     InvalidatePagesAndFailRequests({fuse_descriptor}, registry_, has_killed_threads);
+  }
+  cleanup_ended_.Set();
+}
+
+Task<> HelperProcess::WaitForCleanup() {
+  // The cleanup waits for the running requests, and the caller may be one of them.
+  constexpr Duration kTimeout = std::chrono::seconds(6);
+  if (has_exited_) {
+    co_await cleanup_ended_.WaitFor(kTimeout);
   }
 }
 

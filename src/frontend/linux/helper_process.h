@@ -43,7 +43,9 @@ class HelperProcess {
   void Stop();
   // If the helper has been killed, does the watchdog's work, since that may have been killed too.
   // No received request may be unanswered.
-  void CleanUpKilledHelper(int fuse_descriptor) const;
+  void CleanUpKilledHelper(int fuse_descriptor);
+  // If the helper has been killed, waits until CleanUpKilledHelper has invalidated the pages.
+  Task<> WaitForCleanup();
   // After an abort of the connection, waits until the watchdog has invalidated the pages.
   Task<> WaitForOrphanedPages();
   // Lets the helper exit, and waits until the watchdog has invalidated the registered pages.
@@ -84,6 +86,7 @@ class HelperProcess {
   pid_t watchdog_id_ = 0;
   Instant next_exit_check_time_{};
   bool has_exited_ = false;
+  Event cleanup_ended_{loop_};
   bool is_stopped_ = false;
 };
 

@@ -58,6 +58,7 @@ Task<Status> LinuxKernel::InvalidatePages(KernelInode inode, ByteRange range, pi
   // A recall ends even after a failure.
   if (!status) {
     co_await helper_.WaitForOrphanedPages();
+    co_await helper_.WaitForCleanup();
   }
   co_return status;
 }

@@ -255,54 +255,20 @@ Task<Result<ExtentList>> TreeUpdate::Pack(const ExtentList& entries, bool is_rig
   CO_RETURN_IF_ERROR(co_await ForEachConcurrently(
       indexes, kMaxConcurrentCommandCount, [&](size_t index) -> Task<Status> {
         ExtentNode node = {ExtentList(get_boundary(index), get_boundary(index + 1)), birth_epoch_};
-        CO_ASSIGN_OR_RETURN(pointers[index], co_await WriteNode(node));
+        ExtentList written;
+        const Bytes contents = EncodeBlock(node).value();
+        BlockWriter writer(session_, reservation_, Priority::kMetadata, written, staging_);
+        writer.Add(node.entries.front().file_block, contents);
+        const Status status = co_await writer.WriteAll();
+        new_nodes_.insert(new_nodes_.end(), written.begin(), written.end());
+        CO_RETURN_IF_ERROR(status);
+        pointers[index] = written.front();
         pointers[index].height = std::ranges::max(node.entries, {}, &Extent::height).height + 1;
         pointers[index].birth_epoch = std::min(birth_epoch_, GetMinBirthEpoch(node.entries));
         reader_.CacheNode(pointers[index], std::move(node));
         co_return Status();
       }));
   co_return pointers;
-}
-
-Task<Result<Extent>> TreeUpdate::WriteNode(const ExtentNode& node) {
-  const uint64_t file_block = node.entries.front().file_block;
-  Bytes contents = EncodeBlock(node).value();
-  if (delays_node_writes_ && reservation_.GetCount() > 0 &&
-      delayed_nodes_.size() < kMaxConcurrentCommandCount) {
-    delayed_writer_.Add(file_block, delayed_contents_.emplace_back(std::move(contents)));
-    delayed_nodes_.push_back(delayed_writer_.AssignBlocks().front());
-    co_return new_nodes_.emplace_back(delayed_nodes_.back());
-  }
-  ExtentList written;
-  BlockWriter writer(session_, reservation_, Priority::kMetadata, written, staging_);
-  writer.Add(file_block, contents);
-  const Status status = co_await writer.WriteAll();
-  new_nodes_.insert(new_nodes_.end(), written.begin(), written.end());
-  CO_RETURN_IF_ERROR(status);
-  co_return written.front();
-}
-
-Task<Status> TreeUpdate::WriteNodesDuring(Task<Status> commit) {
-  delays_node_writes_ = false;
-  if (delayed_nodes_.empty()) {
-    co_return co_await std::move(commit);
-  }
-  const auto write_nodes = [this]() -> Task<Status> {
-    delayed_status_ = co_await delayed_writer_.WriteAssigned();
-    delayed_writes_ended_.Set();
-    co_return Status();
-  };
-  const Status status = (co_await WhenBoth(write_nodes(), std::move(commit))).second;
-  if (!delayed_status_) {
-    CountBranch("tree.delayed_node_write_failed");
-    // Disposes of the blocks whose writes have failed, so that Abandon does not reuse them.
-    std::ignore = co_await delayed_writer_.WriteAll();
-    std::erase_if(new_nodes_, [this](const Extent& node) {
-      return std::ranges::count(delayed_nodes_, node) > 0;
-    });
-    new_nodes_.insert(new_nodes_.end(), written_nodes_.begin(), written_nodes_.end());
-  }
-  co_return status;
 }
 
 Task<Result<ExtentList>> TreeUpdate::PackForInode(ExtentList entries) {
@@ -373,11 +339,6 @@ Task<Status> TreeUpdate::DeferFrees() {
   co_return Status();
 }
 
-Task<Status> TreeUpdate::WaitForDelayedWrites() {
-  co_await delayed_writes_ended_.Wait();
-  co_return delayed_status_;
-}
-
 Task<Status> TreeUpdate::AddTo(Transaction& transaction, Inode& inode) {
   inode.extents = root_;
   inode.block_count = block_count_;
@@ -389,9 +350,6 @@ Task<Status> TreeUpdate::AddTo(Transaction& transaction, Inode& inode) {
         Allocator::Consume(transaction, GetRun(extent));
       }
     }
-  }
-  if (!delayed_nodes_.empty()) {
-    transaction.AddPrerequisite(WaitForDelayedWrites());
   }
   // Snapshots may have been created or deleted since Build.
   for (const ExtentList* const extents : {&covered_garbage_, &garbage_}) {

@@ -11,7 +11,7 @@ struct BlockRange {
   uint64_t end = 0;
 };
 
-// Writes the new tree nodes; the transaction that AddTo is given commits them.
+// Writes the new tree nodes at once; the transaction that AddTo is given commits them.
 class TreeUpdate {
  public:
   // Nodes are taken from `reservation` first. If `staging` is set, it owns the added extents and
@@ -26,17 +26,6 @@ class TreeUpdate {
   // Like Build, where `extended` is an extent of `inode` with one new block at its end. Also
   // removes the tree's top node if its entries then fit in the inode.
   Task<Status> BuildExtension(const Inode& inode, Extent extended);
-
-  // Makes the next Build leave the writes of some nodes to WriteNodesDuring, which must follow if
-  // it succeeds.
-  void DelayNodeWrites() { delays_node_writes_ = staging_ == nullptr; }
-  // Runs `commit` concurrently with those writes. A transaction of AddTo waits for them.
-  Task<Status> WriteNodesDuring(Task<Status> commit);
-  // Whether one of them needs another block, which has failed `commit`. The caller must then start
-  // again without DelayNodeWrites.
-  [[nodiscard]] bool HasMisplacedNode() const {
-    return HasErrorKind(delayed_status_, ErrorKind::kUnknownOutcome);
-  }
 
   // Sets the tree of `inode`, consumes the new blocks, and frees or orphans the replaced ones. May
   // be called once per attempt.
@@ -62,8 +51,6 @@ class TreeUpdate {
   Task<Result<uint64_t>> CountDataBlocks(const Extent& pointer);
   // Writes `entries` into nodes and returns the pointers to them.
   Task<Result<ExtentList>> Pack(const ExtentList& entries, bool is_rightmost);
-  Task<Result<Extent>> WriteNode(const ExtentNode& node);
-  Task<Status> WaitForDelayedWrites();
   // Adds levels until the entries fit in an inode.
   Task<Result<ExtentList>> PackForInode(ExtentList entries);
   // Sets `birth_epoch_` for the new blocks of `inode`.
@@ -92,14 +79,6 @@ class TreeUpdate {
   ExtentList root_;
   uint64_t block_count_ = 0;
   ExtentList new_nodes_;
-  // See DelayNodeWrites. `delayed_nodes_` are also in `new_nodes_`.
-  bool delays_node_writes_ = false;
-  std::vector<Bytes> delayed_contents_;
-  ExtentList delayed_nodes_;
-  ExtentList written_nodes_;
-  BlockWriter delayed_writer_{session_, reservation_, Priority::kMetadata, written_nodes_};
-  Event delayed_writes_ended_{session_.GetVolume().GetRuntime()};
-  Status delayed_status_;
   // What the file no longer owns: blocks that the commit frees, or the root of a garbage inode.
   ExtentList garbage_;
   GroupMasks freed_;

@@ -109,11 +109,18 @@ TEST_P(KernelSizeWatchTest, SizeFollowsOnlyACommit) {
   });
 }
 
-TEST_P(KernelSizeWatchTest, CommitWaitsForItsTreeNode) {
-  ExpectAppendToWaitFor([](const LunCommand& command) {
+// Bug 3301: after the loss of the journal, a repair takes an intent for committed.
+TEST_P(KernelSizeWatchTest, IntentWaitsForItsTreeNode) {
+  size_t intent_count = 0;
+  ExpectAppendToWaitFor([&](const LunCommand& command) {
+    if (command.kind == Command::Kind::kCompareAndWrite &&
+        command.sector == file_.GetAddress().sector) {
+      ++intent_count;
+    }
     return command.kind == Command::Kind::kWrite && command.data.size() == kBlockSize &&
            command.data.front() != 'r';
   });
+  EXPECT_EQ(intent_count, 0);
 }
 
 TEST_P(KernelSizeWatchTest, PolledSizeDoesNotUndoATruncation) {

@@ -89,7 +89,7 @@ TEST_F(CutStarvationTest, NodesMoveDirectoriesBetweenProjectsInTurn) {
       return MoveNewDirectory(filesystem, source, target, std::move(name));
     });
   }
-  StopLoopsAfter(15s);
+  StopLoopsAfter(45s);
   LoopResult total;
   for (const LoopResult& loop : loops) {
     total.success_count += loop.success_count;

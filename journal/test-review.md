@@ -263,3 +263,5 @@ These are unreviewed.
 - Restored: the 45 s of `NodesMoveDirectoriesBetweenProjectsInTurn`, the case `2712`, and a mutant for `TryRaiseSize` (`receipt_follows_raised_size`).
 - [Bug 3301](bug-3301-intent-before-tree-node.md) undid an optimization, with its mutant `commit_waits_for_tree_nodes`. Its test now also requires that no intent precedes the tree node.
   `AppendTakesFourRoundTrips` allows 5.5 round trips instead of 4.8 for large records, and 5 commands of the follower instead of 4. Both were limits on that optimization's speed.
+- Two mutants survived the faster paths, so their tests gained cases and lost none. `ChangeAdvancesATimeThatWasObservedAfterItsPrefetch` also runs on a node that is not idle, which does not advance times eagerly.
+  `UnacknowledgedSynchronousWriteThatIsRevokedBeforeItsTimeoutIsNoLoss` reveals the takeover earlier than the existing test, whose write probably times out first now.

@@ -132,14 +132,19 @@ TEST_P(DirectoryTimeTest, PrefetchedTimesAdvanceInTheRoundTripOfTheEntry) {
 }
 
 TEST_P(DirectoryTimeTest, ChangeAdvancesATimeThatWasObservedAfterItsPrefetch) {
-  ASSERT_OK(MakeNode(0, {root, "first"}));
-  for (const bool is_due_at_prefetch : {true, false}) {
-    SCOPED_TRACE(is_due_at_prefetch);
+  const InodeId other_directory = MakeNode(0, {root, "first"}, S_IFDIR)->id;
+  for (const auto& [is_due_at_prefetch, is_idle] :
+       {std::pair{true, true}, {false, true}, {true, false}, {false, false}}) {
+    const EntryName entry = {root, fmt::format("due-{}-idle-{}", is_due_at_prefetch, is_idle)};
+    SCOPED_TRACE(entry.name);
     GetWorld().RunFor(2s);
     if (!is_due_at_prefetch) {
-      ASSERT_OK(MakeNode(1, {root, "peer"}));
+      ASSERT_OK(MakeNode(1, {root, "peer-" + entry.name}));
     }
-    const EntryName entry = {root, fmt::format("due-{}", is_due_at_prefetch)};
+    // An idle node advances times that are not due.
+    if (!is_idle) {
+      ASSERT_NO_FATAL_FAILURE(LookUpBeforeChange({other_directory, "file"}));
+    }
     ASSERT_NO_FATAL_FAILURE(LookUpBeforeChange(entry));
     const int64_t observed_time =
         RunTask(1, GetFilesystem(1).GetAttributes(root))->modification_time;

@@ -33,6 +33,28 @@ class LossMarkTest : public NodePairTest {
     CHECK(Run(node.Write(root_, handle, 0, Bytes{'S'})));
     return handle;
   }
+  // The commands after the data of an O_SYNC write arrive `request_delay` late.
+  void ExpectNoLossOfRunningWrite(Duration request_delay) {
+    Heal();
+    const FileHandle handle = OpenAndOverwrite(first_, O_RDWR | O_SYNC);
+    // A heartbeat reveals the takeover while the data write is still in flight.
+    bool has_write_started = false;
+    InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+      if (command.kind == Command::Kind::kWrite) {
+        has_write_started = true;
+        plan.reply_delay = kLeasePeriod * 5 / 4;
+      } else if (has_write_started) {
+        plan.request_delay = request_delay;
+      }
+    });
+    const auto write = world_.Start(process_, Append(first_, handle, " second"));
+    world_.RunFor(kLeasePeriod * 9 / 10);
+    Heal();
+    ASSERT_TRUE(has_write_started && write->has_value());
+    EXPECT_EQ(Sync(first_, handle), 0);
+    EXPECT_EQ(Rename(first_), 0);
+    EXPECT_EQ(ReadText(second_, "published"), **write ? "Synced second" : "Synced");
+  }
   int Rename(Filesystem& node) {
     return RunForErrno(
         node.Rename(root_, MakeName("file"), MakeName("published"), RenameMode::kReplace));
@@ -183,25 +205,11 @@ TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteIsNoLoss) {
 }
 
 TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteThatOutlastsTheIncarnationIsNoLoss) {
-  Heal();
-  const FileHandle handle = OpenAndOverwrite(first_, O_RDWR | O_SYNC);
-  // A heartbeat reveals the takeover while the data write is still in flight.
-  bool has_write_started = false;
-  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
-    if (command.kind == Command::Kind::kWrite) {
-      has_write_started = true;
-      plan.reply_delay = kLeasePeriod * 5 / 4;
-    } else if (has_write_started) {
-      plan.request_delay = kLeasePeriod;
-    }
-  });
-  const auto write = world_.Start(process_, Append(first_, handle, " second"));
-  world_.RunFor(kLeasePeriod * 9 / 10);
-  Heal();
-  ASSERT_TRUE(has_write_started && write->has_value());
-  EXPECT_EQ(Sync(first_, handle), 0);
-  EXPECT_EQ(Rename(first_), 0);
-  EXPECT_EQ(ReadText(second_, "published"), **write ? "Synced second" : "Synced");
+  ExpectNoLossOfRunningWrite(kLeasePeriod);
+}
+
+TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteThatIsRevokedBeforeItsTimeoutIsNoLoss) {
+  ExpectNoLossOfRunningWrite(kLeasePeriod * 7 / 8);
 }
 
 TEST_P(LossMarkTest, CleanLockOfOneIncarnationDoesNotHideTheLossOfAnother) {

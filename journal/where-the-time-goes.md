@@ -2,6 +2,7 @@
 
 At the lab's rate a publish waits for 12 commands in sequence, and each takes half as long again as on an idle LUN. At higher rates it waits
 for its node's commit, and with many threads for the kernel's directory lock. On one machine, the nodes also wait for a CPU twice as long as they run.
+[The last section](#after-the-changes) has the results of the changes that followed. Most of their targets are missed.
 
 ## 64 mounts on one machine
 
@@ -74,3 +75,100 @@ Its hosts had the same work as the others, but their reads took 12 to 15 ms inst
 1. Hosts with their own CPUs are two thirds idle, so the waits come first: the commands in sequence, the wait for shared commits, and the limit on deferred intents.
 2. Both the commit wait and admission control take a long or uneven latency for a queue.
 3. On one machine, `target` and `peak` also need less CPU time per request.
+
+## After the changes
+
+Both measurements are of e63d4e76. That precedes the fix of [bug 3301](bug-3301-intent-before-tree-node.md), which adds a round trip per level of the extent tree to a commit.
+
+### Against the targets
+
+Three runs alternated with release 0.4.0 (73d72e92) on a 32-core AMD EPYC virtual machine with Linux 6.18 and no steal time. The data verified, and `fsck` was clean.
+Both versions had the disk server and the load generator of e63d4e76, through `cluster up --node-binary`. The peaks ran for 8 s, and the other loads for 15 s.
+The `lab-` parts add a rule of `diskbound fault` to `lab`: `--kind read --jitter 8ms` for slow reads, `--jitter 2ms` for jitter, and `--initiator node-N --jitter 6ms` on every eighth node for unequal paths.
+A target is met if it holds in every run.
+
+| part | figure | 0.4.0 | e63d4e76 | target | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `lab` | p50 (ms) | 21; 21; 21 | 19; 19; 19 | 12 | missed |
+| | p99 (ms) | 50; 50; 51 | 40; 40; 39 | 35 | missed |
+| | GB/s | 2.99; 2.99; 2.99 | 2.99; 2.99; 2.99 | | |
+| `lab-slow-reads` | p50 (ms) | 51; 51; 51 | 46; 46; 46 | | |
+| | p99 (ms) | 201; 242; 220 | 205; 172; 193 | 100 | missed |
+| | GB/s | 2.98; 2.98; 2.98 | 2.98; 2.98; 2.98 | | |
+| `lab-jitter` | p50 (ms) | 37; 37; 36 | 35; 34; 35 | | |
+| | p99 (ms) | 90; 90; 117 | 80; 89; 88 | 70 | missed |
+| | GB/s | 2.83; 2.86; 2.86 | 2.98; 2.98; 2.98 | 2.95 | **met** |
+| `lab-unequal` | p50 (ms) | 22; 22; 22 | 21; 21; 20 | | |
+| | p99 (ms) | 123; 118; 119 | 85; 85; 84 | 80 | missed |
+| | GB/s | 2.83; 2.83; 2.83 | 2.99; 2.99; 2.99 | 2.95 | **met** |
+| `target` | tiles/s | 2,980; 2,981; 2,986 | 2,981; 2,984; 2,981 | | |
+| | p50 (ms) | 41; 40; 39 | 40; 37; 37 | | |
+| | p99 (ms) | 111; 103; 92 | 98; 89; 83 | under 100 | **met** |
+| | GB/s | 2.90; 2.91; 2.91 | 2.90; 2.91; 2.91 | 2.95 | missed |
+| `peak` | tiles/s | 10,125; 10,812; 10,798 | 10,316; 11,041; 11,477 | 13,000 | missed |
+| | p50 (ms) | 78; 71; 73 | 75; 69; 68 | | |
+| | p99 (ms) | 377; 345; 348 | 395; 367; 329 | | |
+| `peak-crowded` | tiles/s | 6,247; 6,304; 6,447 | 9,377; 9,809; 9,750 | | |
+| | share of `peak` (%) | 62; 58; 60 | 91; 89; 85 | 90 | missed in two runs |
+| | p50 (ms) | 183; 175; 165 | 201; 197; 201 | | |
+| | p99 (ms) | 3,701; 3,792; 3,604 | 2,354; 2,298; 2,223 | | |
+
+| per operation: CAWs; reads | `lab` | `target` | `peak` | `peak-crowded` |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 9.5; 39 | 5.1–5.3; 29 | 1.5; 15 | 2.8; 20 |
+| e63d4e76 | 10.1; 35 | 5.2–5.3; 26 | 1.5; 11–12 | 1.6; 13 |
+
+The four `lab` loads carried 553 to 555 tiles/s. The gain at `peak` is within the range between runs, and the p50 of `peak-crowded` is worse.
+
+**Most of the gain at `target` is not the nodes'.** The targets were set when 0.4.0 had a p99 of 187 to 245 ms there, and 63 to 69 ms in `lab`. The same nodes now have 92 to 111 and 50 to 51 ms.
+The machine differs, and [the load generator's readers keep to one node](cpu-after-0.4.0.md#threads-that-visit-every-mount). Those two causes were not separated.
+
+### The table again
+
+`bench/time_breakdown.py build/diskbound`, three times, on another such machine. **Its host withheld up to 14% of the CPU time**, and no run of 0.4.0 alternated with these.
+So the counts and shares are comparable with the first table's, and the times are not. A range covers all three runs, and a single figure is from the run with the median p50.
+
+| | `lab` | `target` | `peak` | `peak-crowded` |
+| --- | --- | --- | --- | --- |
+| steal time in each run (%) | 14; 7; 4 | 5; 8; 1 | 2; 2; 1 | 0; 4; 8 |
+| tiles/s in each run | 546; 555; 545 | 2,781; 2,681; 2,924 | 9,075; 8,682; 8,445 | 9,311; 7,311; 6,644 |
+| p99 in each run (ms) | 176; 55; 226 | 1,414; 1,753; 228 | 380; 407; 436 | 2,848; 3,326; 3,330 |
+| p50 (ms) | 25–30 | 60–308 | 90–95 | 152–263 |
+| ingest (GB/s) | 2.86–2.94 | 2.66–2.86 | | |
+| **mean publish (ms)** | 21.2 | 101 | 112 | 517 |
+| computing, or waiting for a CPU | 5.5 | 3.8 | 3.8 | 4.4 |
+| waiting for the kernel's directory lock | 0.0 | 5.3 | 14.5 | 34.1 |
+| waiting for the node: create, with its path and its admission | 6.8 | 36.7 | 39.2 | 392 |
+| `fsync` | 3.2 | 22.4 | 20.5 | 33.0 |
+| rename, with its paths | 4.7 | 29.5 | 30.2 | 45.0 |
+| other calls | 1.0 | 2.8 | 4.2 | 8.9 |
+| mean read; CAW, as the node sees them (ms) | 1.7; 1.6 | 4.2; 3.7 | 3.9; 3.6 | 7.3; 4.5 |
+| reads; CAWs per file | 29; 8.4 | 26; 3.9 | 10; 1.5 | 11; 1.4 |
+| LOOKUP and GETATTR requests per file | 68 | 70 | 46 | 46 |
+| the LUN's link; its CAW unit (% busy) | 85; 26 | 86; 55 | 12; 65 | 10; 54 |
+| event loops, per file: on a CPU; in a run queue (ms) | 31; 26 | 6.3; 14.4 | 2.3; 4.5 | 2.5; 5.0 |
+| the machine idle (%) | 13 | 1 | 1 | 1 |
+| files in the 8 s: median node; tenth percentile; last | 81; 80; 80 | 375; 354; 339 | 1,158; 989; 913 | 941; 822; 718 |
+
+- A crowded publish spends 7% of its time at the directory lock instead of 74%. It waits for its admission instead, and takes no more CAWs than one of `peak`.
+- A file takes three or four reads fewer. The FUSE requests are unchanged, and beyond the lab's rate the event loops still wait for a CPU twice as long as they run.
+- `target` has no spare CPU time: on this machine it missed its p99 in every run, and with 5% of steal time it built up a backlog.
+
+### What stands in the way
+
+| missed target | obstacle | attempts and evidence |
+| --- | --- | --- |
+| `lab`: 12 and 35 ms | The protocol's floor is eight round trips, not six, because the kernel looks the names up first. A command beside ingest takes about 1.5 ms, so those alone take 12 ms. About 50 FUSE requests are serial too. The p99 consists of the tiles that create or first visit their directories. | [Round trips of a publish](publish-round-trips.md#what-stands-in-the-way) |
+| `lab-slow-reads`: 100 ms | The slowest tiles read directories in sequence, at 5 ms each on average. Even in virtual time and without ingest, the p99 is 118 ms, of which 70 pass in the failed `open` and in `mkdir`. | [the same](publish-round-trips.md#what-stands-in-the-way) |
+| `lab-jitter`: 70 ms; `lab-unequal`: 80 ms | Virtual time gives 49 and 66 ms after a warmup, and 25 ms without jitter, where the mounts have 40. So the probable cause is that of `lab`, with longer commands. These two loads were not traced through mounts. | [Uneven latency](uneven-latency.md#result) |
+| `target`: 2.95 GB/s | The rate divides 15 s of work by the time until the last scene ends, so 2.90 GB/s corresponds to a delay of 0.5 s. In virtual time a scene takes 0.45 s there, because it yields the link to tiles. A higher tile rate was not tried, since the CPU is already 90% busy. | [Uneven latency](uneven-latency.md#problem) |
+| `peak`: 13,000 tiles/s | The 32 cores are 91 to 92% busy, while 1.5 CAWs per tile take 77 to 86% of the LUN's limit. Most of the kernel's part is the context switches of over 50 FUSE requests per tile. Virtual time, without CPU time, gives 13,800. | [CPU time](cpu-after-0.4.0.md#what-stands-in-the-way) |
+| `peak-crowded`: 90% | The first 2 s and the final backlog at the busiest directories weigh much in 8 s. In earlier runs, the time between them had 93 to 98%. | [Admission of creates](create-admission.md#on-64-mounts) |
+
+The other three targets were not measured again here:
+
+| target | result | obstacle |
+| --- | --- | --- |
+| SCSI: 10% more round trips | Missed: 65% more on the model of an array. | Only a check after a commit shows that it has reached this LUN, which sets a floor of 31% ([bug 1524](bug-1524-identity-checks-double-latency.md#the-target-of-10-is-missed)). |
+| an extending write beside a peer: four round trips | Missed: 4.0 to 4.6 in virtual time, and 5.5 with 31 peers, instead of 11.5 to 13.8. Since bug 3301, an append of 10,000 bytes takes 5.2. | The commit takes two, and the slowest peer's poll and receipt follow ([size pushes](cheap-size-pushes.md#what-stands-in-the-way)). |
+| a quota and snapshots: under 5% | In virtual time, a quota adds 2.3% of commands. Missed if all deleted tiles outlive a snapshot, which adds about 12%. Not measured through mounts. | A retained tile's inode is read about seven times ([quotas and snapshots](cost-of-quota-and-snapshots.md#what-remains)). |

@@ -53,6 +53,8 @@ class Kernel {
 
   // Locks each page that overlaps `range` in turn, writes it back if it is dirty, and removes it.
   virtual Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) = 0;
+  // After a failure of InvalidatePages, waits until the end of the mount has removed the pages.
+  virtual Task<> WaitForFinalInvalidation() { co_return; }
   // Starts the writeback of each dirty page, and removes none. Needs no inode lock.
   virtual Task<Status> WriteDirtyPages(KernelInode inode, pid_t& thread_id) = 0;
   // Raises the size to at least `size`, which is positive, and then waits for its last page's lock.

@@ -164,6 +164,9 @@ Task<> KernelCache::DropPages(InodeId id) {
     LogKernelFailure(status);
     if (!status && file->has_writable_pages && !file->is_retired) {
       filesystem_.RecordFailedWriteback(id, status.error());
+    } else if (!status) {
+      // A peer may be waiting to change the file.
+      co_await kernel_.WaitForFinalInvalidation();
     }
   }
 }

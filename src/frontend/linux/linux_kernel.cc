@@ -58,10 +58,11 @@ Task<Status> LinuxKernel::InvalidatePages(KernelInode inode, ByteRange range, pi
   // A recall ends even after a failure.
   if (!status) {
     co_await helper_.WaitForOrphanedPages();
-    co_await helper_.WaitForCleanup();
   }
   co_return status;
 }
+
+Task<> LinuxKernel::WaitForFinalInvalidation() { return helper_.WaitForCleanup(); }
 
 Task<Status> LinuxKernel::WriteDirtyPages(KernelInode inode, pid_t& thread_id) {
   writeback_thread_ids_.push_back(&thread_id);

@@ -35,6 +35,7 @@ class LinuxKernel final : public Kernel {
   bool IsWritebackThread(pid_t thread_id);
 
   Task<Status> InvalidatePages(KernelInode inode, ByteRange range, pid_t& thread_id) override;
+  Task<> WaitForFinalInvalidation() override;
   Task<Status> WriteDirtyPages(KernelInode inode, pid_t& thread_id) override;
   Task<Status> RaiseSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;
   Task<Status> LowerSize(KernelInode inode, uint64_t size, pid_t& thread_id) override;

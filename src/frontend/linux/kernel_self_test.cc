@@ -51,7 +51,7 @@ Task<Status> KernelSelfTest::Run(int fuse_descriptor) {
   const auto [use_status, check_status] = co_await WhenBoth(UseFile(), CheckDuringWrite());
   co_await helper_.StartSession();
   // The mount has been detached already, or its owner may not use its root directory.
-  for (const int code : {ENODEV, ENOTCONN, EACCES}) {
+  for (const int code : {ENODEV, kUnreachableErrno, ENOTCONN, EACCES}) {
     if (HasErrorCode(use_status, code)) {
       spdlog::warn("cannot test the kernel's FUSE behaviour: {}", use_status.error().ToString());
       co_return Status();

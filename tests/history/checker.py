@@ -141,17 +141,17 @@ def get_forbidden_errors(has_faults, is_volume_filled):
 
 
 def check_history(history_path, forbidden_errors):
-    """Prints a summary per workload, and returns the number of violations."""
+    """Prints a summary per workload, and returns the violations."""
     history = load_history(history_path)
     faults = [
         operation for operation in history if operation.workload == FAULT_WORKLOAD
     ]
-    violation_count = 0
+    all_violations = []
     for name in WORKLOADS:
         operations = [operation for operation in history if operation.workload == name]
         violations = check_workload(name, operations, forbidden_errors)
         violations += find_unexplained_eio(operations, faults, history)
-        violation_count += len(violations)
+        all_violations += [f"{name}: {violation}" for violation in violations]
         errors = collections.Counter(
             call.result for call in operations if call.result in FAULT_ERRORS
         )
@@ -162,8 +162,27 @@ def check_history(history_path, forbidden_errors):
         )
         for violation in violations[:MAX_PRINTED_VIOLATION_COUNT]:
             print(f"  VIOLATION {violation[:600]}")
-    print(f"total: {len(history)} operations, {violation_count} violations", flush=True)
-    return violation_count
+    print(
+        f"total: {len(history)} operations, {len(all_violations)} violations",
+        flush=True,
+    )
+    return all_violations
+
+
+def format_violations(history_path, violations):
+    """Returns the first violations, and the lines of the history during which each fault lasted."""
+    faults = [
+        f"{fault.function}({fault.key or ''}) {fault.start}-{fault.end}"
+        for fault in load_history(history_path)
+        if fault.workload == FAULT_WORKLOAD
+    ]
+    return "\n".join(
+        [
+            f"{len(violations)} violations in {history_path}",
+            f"faults: {', '.join(faults)}",
+            *(violation[:1200] for violation in violations[:3]),
+        ]
+    )
 
 
 def main():
@@ -177,7 +196,7 @@ def main():
     parser.add_argument("--fill", action="store_true", help="accept ENOSPC and ENOLCK")
     options = parser.parse_args()
     forbidden_errors = get_forbidden_errors(not options.no_faults, options.fill)
-    return int(check_history(options.history_path, forbidden_errors) > 0)
+    return 1 if check_history(options.history_path, forbidden_errors) else 0
 
 
 if __name__ == "__main__":

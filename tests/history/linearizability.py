@@ -106,6 +106,11 @@ def find_violations(model, operations):
             )
             heapq.heappush(queue, entry)
     _, pending, state = furthest
-    return [
-        f"not linearizable: no order explains {operations[pending[0]]}; last state {state}"
+    unexplained = operations[pending[0]]
+    changes = [
+        f"{call.client} {call.function}{call.arguments} = {call.result} {call.start}-{call.end}"
+        for call in recorded
+        if call.function not in model.read_functions and call.start < unexplained.end
     ]
+    description = f"no order explains {unexplained}; last state {state}"
+    return [f"not linearizable: {description}; latest changes {changes[-4:]}"]

@@ -14,7 +14,7 @@ import sys
 import time
 
 import faults
-from checker import check_history, get_forbidden_errors
+from checker import check_history, format_violations, get_forbidden_errors
 from client import Client
 from cluster import SOURCE_DIRECTORY, TIMEOUT_SECONDS, start_cluster, start_process
 from history import FAULT_WORKLOAD
@@ -136,6 +136,16 @@ def check_space(cluster):
     print(f"fsck: clean, {inode_count} inodes, nothing in quarantine")
 
 
+@contextlib.contextmanager
+def add_seed_to_errors(seed):
+    """CI shows only the last lines of a failed test."""
+    try:
+        yield
+    except Exception as error:
+        error.add_note(f"seed: {seed}")
+        raise
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--nodes", type=int, default=4)
@@ -167,9 +177,12 @@ def main():
 
     # Without a limit, no call would time out in an outage.
     cluster_arguments += ["-o", f"io_timeout={2 * options.lease_seconds}s"]
-    with start_cluster(
-        options.nodes, options.lease_seconds, *cluster_arguments
-    ) as cluster:
+    with (
+        add_seed_to_errors(options.seed),
+        start_cluster(
+            options.nodes, options.lease_seconds, *cluster_arguments
+        ) as cluster,
+    ):
 
         def inject_faults(collector_address):
             for _ in range(options.repeats):
@@ -182,9 +195,9 @@ def main():
         forbidden_errors = get_forbidden_errors(
             options.repeats + options.crashes > 0, options.fill
         )
-        violation_count = check_history(history_path, forbidden_errors)
+        violations = check_history(history_path, forbidden_errors)
         check_space(cluster)
-        assert violation_count == 0, f"{violation_count} violations in {history_path}"
+        assert not violations, format_violations(history_path, violations)
 
 
 if __name__ == "__main__":

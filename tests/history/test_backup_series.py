@@ -45,8 +45,14 @@ class UnusualTreeEditor(TreeEditor):
         path = self.random.choice([self.choose_file(), self.choose_entry(is_directory)])
         kind = self.random.choice(["acl", "mask", "owner", "other"])
         if kind == "acl":
-            name = self.random.choice(["access", "default"]) if os.path.isdir(path) else "access"
-            os.setxattr(path, f"system.posix_acl_{name}", encode_acl(self.random.randrange(9)))
+            name = (
+                self.random.choice(["access", "default"])
+                if os.path.isdir(path)
+                else "access"
+            )
+            os.setxattr(
+                path, f"system.posix_acl_{name}", encode_acl(self.random.randrange(9))
+            )
         elif kind == "mask":
             os.chmod(path, self.random.randrange(0o10000))
         elif kind == "owner":
@@ -66,7 +72,9 @@ class RandomSeriesTest(BackupTestCase):
         self.random = random.Random(int(os.environ.get("BACKUP_SEED", "0")) * 2 + seed)
         os.mkdir(self.first / "outside")
         editor = UnusualTreeEditor(self.source, self.first / "outside", self.random)
-        names = [str(number) for number in range(int(os.environ.get("BACKUP_ROUNDS", "3")))]
+        names = [
+            str(number) for number in range(int(os.environ.get("BACKUP_ROUNDS", "3")))
+        ]
         for name, base in zip(names, [None, *names], strict=False):
             editor.make_changes(30 if base else 60)
             self.create_snapshot(name)
@@ -84,10 +92,14 @@ class RandomSeriesTest(BackupTestCase):
                 part.unlink()
             else:
                 write_at(part, self.random.randrange(1000), b"damage")
-        parts = self.send(name, base, f"--split-size={self.random.choice([64, 100, 5000])}K")
+        parts = self.send(
+            name, base, f"--split-size={self.random.choice([64, 100, 5000])}K"
+        )
         other_prefix = self.output / f"other-{name}"
         arguments = ["-i", f"@{base}"] if base else []
-        run_command("send", f"{self.source}@{name}", "--output", other_prefix, *arguments)
+        run_command(
+            "send", f"{self.source}@{name}", "--output", other_prefix, *arguments
+        )
         return parts, sorted(self.output.glob(f"{other_prefix.name}.*"))
 
     def receive_with_faults(self, splits):
@@ -99,15 +111,21 @@ class RandomSeriesTest(BackupTestCase):
     def run_paused_receive(self, splits, command_count):
         """Holds a CAW of the receive's node. Returns whether a receive has exited with 0."""
         node_index = self.random.randrange(2)
-        has_competitor, is_killed = (self.random.random() < limit for limit in (0.5, 0.8))
+        has_competitor, is_killed = (
+            self.random.random() < limit for limit in (0.5, 0.8)
+        )
         archives = [self.random.choice(splits) for _ in range(2)]
         self.cluster.run_fault_command(
             node_index, "--hold", "--kind", "caw", "--skip", command_count, "--count", 1
         )
         with contextlib.ExitStack() as stack:
-            processes = [stack.enter_context(self.start_receive(node_index, archives[0]))]
+            processes = [
+                stack.enter_context(self.start_receive(node_index, archives[0]))
+            ]
             wait_until(
-                lambda: processes[0].poll() is not None or self.cluster.list_held_commands(),
+                lambda: (
+                    processes[0].poll() is not None or self.cluster.list_held_commands()
+                ),
                 "a command is held",
             )
             if has_competitor:
@@ -117,7 +135,9 @@ class RandomSeriesTest(BackupTestCase):
             if is_killed:
                 processes[0].kill()
             self.cluster.end_faults()
-            results = [(process.communicate()[1], process.returncode) for process in processes]
+            results = [
+                (process.communicate()[1], process.returncode) for process in processes
+            ]
         for errors, exit_code in results:
             # Only a competitor may fail a receive.
             self.assertIn(exit_code, [0, -9, *([1] if has_competitor else [])], errors)
@@ -125,7 +145,11 @@ class RandomSeriesTest(BackupTestCase):
 
     def start_receive(self, node_index, archives):
         target = (self.first, self.second)[node_index] / "target"
-        options = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE, "errors": "replace"}
+        options = {
+            "stdout": subprocess.DEVNULL,
+            "stderr": subprocess.PIPE,
+            "errors": "replace",
+        }
         return start_process(BINARY, "receive", target, *archives, **options)
 
 
@@ -154,8 +178,12 @@ class ResultCheckTest(BackupTestCase):
                 run_command("receive", target, *full)
                 self.interrupt_extraction(target, archives)
                 change(target)
-                run_command("receive", target, *archives, exit_code=int(description != "none"))
-                self.assertEqual("next" in list_snapshots(target), description == "none")
+                run_command(
+                    "receive", target, *archives, exit_code=int(description != "none")
+                )
+                self.assertEqual(
+                    "next" in list_snapshots(target), description == "none"
+                )
 
     def interrupt_extraction(self, target, archives):
         """Makes the receive fail at a member, after its operations."""
@@ -200,7 +228,9 @@ class ResultCheckTest(BackupTestCase):
         os.rmdir(self.source / "c/nested")
         self.create_snapshot("removed")
         for name in "filled", "removed":
-            process = run_command("receive", self.target, *self.send(name, "2"), exit_code=1)
+            process = run_command(
+                "receive", self.target, *self.send(name, "2"), exit_code=1
+            )
             self.assertIn(b'b/nested" is another project', process.stderr)
             self.assertEqual(describe_tree(self.target), state)
 
@@ -222,10 +252,13 @@ class ReleaseTest(BackupTestCase):
     def test_archives_with_shortened_sparse_names_are_received_whole(self):
         with tarfile.open(RELEASE_ARCHIVES) as archives:
             for member in archives:
-                write_file(self.output / member.name, archives.extractfile(member).read())
+                write_file(
+                    self.output / member.name, archives.extractfile(member).read()
+                )
         run_command("receive", self.target, *sorted(self.output.iterdir()))
         for number in range(2):
             create_release_tree(self.source, number)
             self.assertEqual(
-                describe_tree(self.target / f".snapshots/{number}"), describe_tree(self.source)
+                describe_tree(self.target / f".snapshots/{number}"),
+                describe_tree(self.source),
             )

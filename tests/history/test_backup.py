@@ -749,7 +749,11 @@ class InterruptionTest(BackupTestCase):
             self.source, self.first / "outside", random.Random(4), False
         )
         editor.make_changes(40)
-        self.back_up("0")
+        # A receive deletes its marker snapshot. If node 0 were killed during that deletion, the
+        # send would wait for its takeover, so the full backup is received after the restart.
+        self.create_snapshot("0")
+        full_archives = self.send("0")
+        first_expected = describe_tree(self.source)
         editor.make_changes(30)
         expected = describe_tree(self.source)
         # The latest copies are in the allocation log of a node that has not been taken over.
@@ -758,6 +762,8 @@ class InterruptionTest(BackupTestCase):
         archives = self.send("1", "0")
         self.assertEqual(self.process.stderr, b"")
         self.cluster.control_member("restart", 0)
+        run_command("receive", self.target, *full_archives)
+        self.assertEqual(describe_tree(self.first / "target"), first_expected)
 
         def has_started():
             return any(

@@ -4,6 +4,7 @@
 import argparse
 import collections
 import dataclasses
+import math
 import sys
 
 from history import FAULT_ERRORS, FAULT_WORKLOAD, FULL_VOLUME_ERRORS, load_history
@@ -75,12 +76,61 @@ def find_open_calls(operations):
     return open_calls
 
 
+def find_reads_after_failed_writes(operations):
+    """Returns the first `pread` through the descriptor of each `pread` of the `settled` workload, by
+    the latter's `start`, if its node has had a failed write of the file since then.
+
+    The first `pread` opens the descriptor, and a failed one closes it.
+    """
+    failed_writes = [
+        call
+        for call in operations
+        if call.function == "sync_file" and call.result == "EIO"
+    ]
+    latest_open_calls, open_calls = {}, {}
+    for call in operations:
+        if (call.function, call.arguments) != ("read_value", ("pread",)):
+            continue
+        open_call = latest_open_calls.setdefault((call.client, call.key), call)
+        if not call.is_success:
+            del latest_open_calls[call.client, call.key]
+        if any(
+            (write.node_index, write.key) == (call.node_index, call.key)
+            and are_concurrent(write, dataclasses.replace(call, start=open_call.start))
+            for write in failed_writes
+        ):
+            open_calls[call.start] = open_call
+    return open_calls
+
+
+def list_lock_intervals(operations):
+    """Returns each `swap_cell` with a copy whose `end` is extended to cover its open descriptor.
+
+    A descriptor from `open_file` outlasts the call. Before its next call, the client closes it,
+    unless that is another `swap_cell`.
+    """
+    opening_clients = {
+        call.client for call in operations if call.function == "open_file"
+    }
+    next_starts, intervals = {}, []
+    for call in reversed(operations):
+        if call.function == "swap_cell":
+            end = call.end
+            if call.client in opening_clients:
+                end = next_starts.get(call.client, math.inf)
+            intervals.append((call, dataclasses.replace(call, end=end)))
+        next_starts[call.client] = call.start
+    return intervals
+
+
 def find_unexplained_eio(operations, faults, all_operations=()):
     """A call on a node without a fault may wait for other nodes, but then fails with ETIMEDOUT."""
     if not faults:
         return []
     lease_period = faults[0].arguments[0]
-    open_calls = find_open_calls(operations)
+    open_calls = find_open_calls(operations) | find_reads_after_failed_writes(
+        operations
+    )
 
     def overlaps_fault(call):
         """Whether the node had a fault during `call`, or since its descriptor was opened."""
@@ -94,10 +144,9 @@ def find_unexplained_eio(operations, faults, all_operations=()):
 
     # Until it is closed, a lost lock fails every change by the recorder's process.
     lock_losers = [
-        call
-        for call in all_operations
-        if call.function == "swap_cell"
-        and (call.result == "EIO" or overlaps_fault(call))
+        interval
+        for call, interval in list_lock_intervals(all_operations)
+        if call.result == "EIO" or overlaps_fault(call)
     ]
 
     def may_have_lost_lock(call):

@@ -368,6 +368,62 @@ class CheckerTest(unittest.TestCase):
                 not find_unexplained_eio([call], faults, [swap]), is_explained, call
             )
 
+    def test_lost_lock_explains_eio_until_its_descriptor_is_closed(self):
+        faults = [Operation("", "faults", "1", "evict_running_node", (2,), 3, 5)]
+        calls = [
+            Operation("1/a", "queued_locks", "", function, (), start, end, result)
+            for function, start, end, result in (
+                ("open_file", 1, 2, None),
+                ("swap_cell", 4, 10, "EIO"),
+                ("open_file", 20, 30, None),
+                ("swap_cell", 31, 40, 0),
+            )
+        ]
+        for start, is_explained in ((11, True), (21, False), (41, False)):
+            call = Operation(
+                "1/b", "settled", "", "change_value", (), start, start + 1, "EIO"
+            )
+            self.assertEqual(
+                not find_unexplained_eio([call], faults, calls), is_explained, call
+            )
+
+    def test_eio_of_an_old_descriptor_needs_a_fault_and_a_failed_write_since_its_open(
+        self,
+    ):
+        def build_call(client, function, argument, start, result, key="0/data"):
+            return Operation(
+                client, "settled", key, function, (argument,), start, start + 2, result
+            )
+
+        def is_explained(*calls, method="pread", victim="1"):
+            first_read = build_call("1/a", "read_value", "pread", 10, 8)
+            last_read = build_call("1/a", "read_value", method, 40, "EIO")
+            fault = Operation("", "faults", victim, "stall_node", (2,), 21, 25)
+            history = sorted(
+                [first_read, *calls, last_read], key=lambda call: call.start
+            )
+            return not any(
+                str(last_read) in violation
+                for violation in find_unexplained_eio(history, [fault])
+            )
+
+        write = build_call("1/b", "sync_file", 9, 20, "EIO")
+        self.assertTrue(is_explained(write))
+        self.assertFalse(is_explained())
+        self.assertFalse(is_explained(write, method="read"))
+        self.assertFalse(is_explained(write, victim="2"))
+        self.assertFalse(
+            is_explained(write, build_call("1/a", "read_value", "pread", 30, "EIO"))
+        )
+        for fields in (
+            {"result": None},
+            {"client": "2/b"},
+            {"key": "1/data"},
+            {"start": 1, "end": 2},
+            {"start": 50, "end": 51},
+        ):
+            self.assertFalse(is_explained(dataclasses.replace(write, **fields)), fields)
+
     def test_timeout_with_eio_needs_a_fault_of_the_callers_node(self):
         call = Operation(
             "1/a", "overwrite", "", "write_cells", (), 10, 20, "EIO", duration=4.1

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "frontend/callers/capabilities.h"
+
 namespace diskbound {
 namespace {
 
@@ -51,8 +53,11 @@ Task<Result<uint64_t>> CheckRenameLookup(Request& request, LookupHistory::Lookup
     co_return 0;
   }
   if (previous.node_id == node_id) {
-    const bool is_excluded = (co_await ReadSystemCall(mount.workers, thread_id)).MayBeRename() &&
-                             !co_await IsLinkOfFileInUse(request, previous, attributes);
+    // overlayfs fails if a lookup in one of its layers returns a new node id.
+    const bool is_excluded =
+        (co_await ReadSystemCall(mount.workers, thread_id)).MayBeRename() &&
+        !co_await IsLinkOfFileInUse(request, previous, attributes) &&
+        !(mount.may_have_overlay && co_await IsOverlayRequest(mount.workers, thread_id));
     co_return is_excluded ? node_id : 0;
   }
   if (mount.node_ids.FindDirectory(previous.node_id).has_value() != S_ISDIR(attributes.mode)) {

@@ -31,6 +31,23 @@ Task<Status> WriteBackEntryPages(Request& request, uint64_t node_id, const Entry
   co_return co_await mount.kernel_cache.WriteBackPagesWithTimeout(attributes.id);
 }
 
+// Sets `node_id` to that of the directory `entry` in `parent`, if it is 0. overlayfs renames what
+// it has created or looked up much earlier.
+Task<Status> FindUnwalkedDirectory(Request& request, fuse_ino_t parent, const EntryName& entry,
+                                   uint64_t& node_id) {
+  if (node_id != 0) {
+    co_return Status();
+  }
+  const Result<Attributes> attributes =
+      co_await request.GetFilesystem().Lookup(request.GetCaller(), entry);
+  if (attributes && S_ISDIR(attributes->mode)) {
+    node_id = request.GetMount().node_ids.FindNodeId(NodeIdTable::MakeKey(*attributes, parent));
+  }
+  // The rename has its own errors.
+  co_return HasErrorKind(attributes, ErrorKind::kDeferred) ? tl::unexpected(attributes.error())
+                                                           : Status();
+}
+
 Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string source_name,
                     fuse_ino_t target_parent, std::string target_name, unsigned flags) {
   CO_ASSIGN_OR_RETURN(const RenameMode mode, GetRenameMode(flags & ~RENAME_WHITEOUT));
@@ -50,7 +67,15 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
       mount.kernel_cache.RecordInodeLock(request.GetKernelInode(node_id));
     }
   }
+  uint64_t moved_source_id = source_node_id;
+  uint64_t moved_target_id = target_node_id;
   const auto rename = [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(
+        co_await FindUnwalkedDirectory(request, source_parent, source, moved_source_id));
+    if (mode == RenameMode::kExchange) {
+      CO_RETURN_IF_ERROR(
+          co_await FindUnwalkedDirectory(request, target_parent, target, moved_target_id));
+    }
     if (mount.kernel_cache.MayHaveDirtyPages()) {
       CO_RETURN_IF_ERROR(co_await WriteBackEntryPages(request, source_node_id, source));
       if (mode == RenameMode::kExchange) {
@@ -86,14 +111,14 @@ Task<Status> Rename(Request& request, fuse_ino_t source_parent, std::string sour
   }
   CO_RETURN_IF_ERROR(status);
   if (request.ReplyWithStatus(0)) {
-    mount.node_ids.SetParent(source_node_id, target_parent);
-    mount.node_ids.SetName(source_node_id, target.name);
+    mount.node_ids.SetParent(moved_source_id, target_parent);
+    mount.node_ids.SetName(moved_source_id, target.name);
     if (mode == RenameMode::kExchange) {
-      mount.node_ids.SetParent(target_node_id, source_parent);
-      mount.node_ids.SetName(target_node_id, source.name);
-      mount.directory_paths.WatchNewAncestors(target_node_id);
+      mount.node_ids.SetParent(moved_target_id, source_parent);
+      mount.node_ids.SetName(moved_target_id, source.name);
+      mount.directory_paths.WatchNewAncestors(moved_target_id);
     }
-    mount.directory_paths.WatchNewAncestors(source_node_id);
+    mount.directory_paths.WatchNewAncestors(moved_source_id);
   }
   co_return Status();
 }

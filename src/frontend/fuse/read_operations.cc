@@ -32,12 +32,14 @@ Task<Result<ReadResult>> ReadInspectedPages(Request& request, fuse_ino_t node_id
     co_return call.IsAnyOf({SYS_sendfile, SYS_splice, SYS_copy_file_range});
   };
   MountState& mount = request.GetMount();
+  const Credentials caller = {.uid = request.GetCaller().uid,
+                              .has_capability = request.GetCaller().has_capability};
   for (const KernelInode inode = request.GetKernelInode(node_id);;) {
     const uint64_t loss_count = mount.filesystem.GetLockCloseNumbers().loss_count;
     co_await mount.holders.InspectMappers(inode, handle, request.GetThreadId());
     CO_ASSIGN_OR_RETURN(ReadResult result,
                         co_await mount.kernel_cache.ReadPages(
-                            handle, range.begin, range.end - range.begin, may_time_out));
+                            handle, range.begin, range.end - range.begin, may_time_out, caller));
     if (mount.filesystem.GetLockCloseNumbers().loss_count == loss_count) {
       co_return result;
     }

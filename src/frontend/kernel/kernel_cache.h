@@ -128,9 +128,10 @@ class KernelCache final : public CacheHooks {
   // Whether a WRITE that arrives now may have taken `offset` from the size just before a raise.
   [[nodiscard]] bool MayPrecedeRaise(FileHandle handle, uint64_t offset) const;
 
-  // Reads into the page cache. The kernel keeps the pages locked until the reply.
+  // Reads into the page cache. The kernel keeps the pages locked until the reply. `caller` must
+  // not refer to the request.
   Task<Result<ReadResult>> ReadPages(FileHandle handle, uint64_t offset, size_t size,
-                                     TimeoutCheck may_time_out = nullptr);
+                                     TimeoutCheck may_time_out = nullptr, Credentials caller = {});
   // Returns the handle to use for writeback. The kernel's choice, `handle`, may have failed before
   // the one through which the page was stored to was opened.
   [[nodiscard]] FileHandle GetWritebackHandle(FileHandle handle) const;
@@ -194,6 +195,7 @@ class KernelCache final : public CacheHooks {
     size_t size = 0;
     RangeRequest& request;
     TimeoutCheck may_time_out{};
+    Credentials caller{};
   };
 
   Entry& GetEntry(KernelInode inode);

@@ -50,7 +50,7 @@ Task<Result<Value>> RunUnlessPinned(CachedFile& file, Task<Result<Value>> call) 
 }  // namespace
 
 Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offset, size_t size,
-                                                TimeoutCheck may_time_out) {
+                                                TimeoutCheck may_time_out, Credentials caller) {
   if (refuses_page_reads_) {
     co_return MakeError(ENOTCONN);
   }
@@ -73,8 +73,9 @@ Task<Result<ReadResult>> KernelCache::ReadPages(FileHandle handle, uint64_t offs
     log->push_back(read.range);
   }
   file->changed.NotifyAll();
-  CO_ASSIGN_OR_RETURN(ReadResult result, co_await RunPageRead({*file, handle, offset, size, read,
-                                                               std::move(may_time_out)}));
+  CO_ASSIGN_OR_RETURN(ReadResult result,
+                      co_await RunPageRead({*file, handle, offset, size, read,
+                                            std::move(may_time_out), std::move(caller)}));
   if (refuses_page_reads_) {
     co_return MakeError(ENOTCONN);
   }
@@ -174,9 +175,11 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
   // The first store to a clean page sends no request.
   const bool is_writable = !file.read_write_handles.empty();
   const uint64_t end_offset = read.size > 0 ? read.request.range.end : UINT64_MAX;
+  const uint64_t begin_offset = read.size > 0 ? read.request.range.begin : UINT64_MAX;
   CO_ASSIGN_OR_RETURN(PreparedPages pages,
                       co_await RunUnlessPinned(
-                          file, filesystem_.PreparePageRead(read.handle, is_writable, end_offset)));
+                          file, filesystem_.PreparePageRead(read.handle, is_writable, end_offset,
+                                                            begin_offset, read.caller)));
   // The writers for which the read has waited have all asked for a drop.
   if (read.request.outdated_time < pages.read_time &&
       !HasOverlappingChange(file, read.request.range) &&

@@ -5,6 +5,7 @@
 #include "node/inode/permissions.h"
 #include "node/keys/recall.h"
 #include "node/operations/call.h"
+#include "node/operations/mapped_stores.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -73,7 +74,8 @@ Task<Result<std::optional<Inode>>> PrepareWithoutLock(Session& session, const Fi
 }
 
 Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandle handle,
-                                         bool is_writable, uint64_t end_offset) {
+                                         bool is_writable, uint64_t end_offset,
+                                         uint64_t begin_offset, const Credentials& caller) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   const std::shared_ptr<File>& file = opened->file;
   CO_RETURN_IF_ERROR(co_await node.file_keys.AcquirePageKey(session, file));
@@ -85,6 +87,10 @@ Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandl
         const std::optional<Inode> inode,
         co_await (uses_lock ? PrepareUnderLock(node, session, handle, file, is_writable)
                             : PrepareWithoutLock(session, *file, end_offset)));
+    if (inode && is_writable) {
+      CO_RETURN_IF_ERROR(
+          co_await AdmitWritablePages(node, session, caller, file, begin_offset, end_offset));
+    }
     // A peer that acquires the write lock after that read recalls the page key. This either
     // outdates the result, or ends after the size key has been stored.
     if (inode && inode->size < end_offset && !file->size_key && !file->follower_keys.empty()) {
@@ -127,8 +133,10 @@ std::optional<Instant> Filesystem::GetPageExpiryTime() const {
 void Filesystem::SetCacheHooks(CacheHooks* hooks) { node_->file_keys.SetHooks(hooks); }
 
 Task<Result<PreparedPages>> Filesystem::PreparePageRead(FileHandle handle, bool is_writable,
-                                                        uint64_t end_offset) {
-  return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable, end_offset);
+                                                        uint64_t end_offset, uint64_t begin_offset,
+                                                        const Credentials& caller) {
+  return RunCall<PreparePages>(*node_, CallType::kQuery, handle, is_writable, end_offset,
+                               begin_offset, caller);
 }
 
 bool Filesystem::TryAdmitPages(const PreparedPages& pages) {

@@ -219,6 +219,46 @@ Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory) 
   }
 }
 
+UnchargedFile& AddUnchargedFile(Node& node, const std::shared_ptr<File>& file, const Inode& inode) {
+  const Inode& current = file->buffer ? file->buffer->GetLockedInode().GetValue() : inode;
+  return node.uncharged_files[file->id] = {
+             file, node.files.FindUnnamedFile(file->id) != nullptr,
+             static_cast<int64_t>(current.block_count) + GetBufferedGrowth(*file)};
+}
+
+Task<Result<bool>> TrackWrittenFile(Node& node, Session& session, std::shared_ptr<File> file,
+                                    const Inode& inode) {
+  if (!HasQuota(session)) {
+    co_return true;
+  }
+  // A file without a name is charged to no project, but must fit in the last one that it had.
+  bool is_charged = false;
+  if (const std::shared_ptr<const UnnamedFile> unnamed = node.files.FindUnnamedFile(file->id)) {
+    co_await RecordQuotaProject(node, session, file->id, unnamed->directory);
+  } else if (inode.link_count > 0) {
+    CO_ASSIGN_OR_RETURN(is_charged, co_await UpdateQuotaProject(node, session, *file, inode));
+  }
+  if (is_charged) {
+    node.uncharged_files.erase(file->id);
+  } else if (file->quota_project && HasQuota(session, file->quota_project)) {
+    AddUnchargedFile(node, file, inode);
+  }
+  co_return is_charged;
+}
+
+Task<Status> CheckQuotaHasRoom(Node& node, Session& session, ProjectId project, bool is_charged) {
+  if (!HasQuota(session, project)) {
+    co_return Status();
+  }
+  Result<QuotaGate::Admission> admission =
+      co_await AdmitBlocks(node, session, project, 1, is_charged);
+  if (HasErrorCode(admission, EDQUOT) && !is_charged) {
+    CO_RETURN_IF_ERROR(co_await RefreshUnchargedFiles(node, session, project));
+    admission = co_await AdmitBlocks(node, session, project, 1, is_charged);
+  }
+  co_return admission.map([](const auto&) {});
+}
+
 Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                   std::shared_ptr<File> file,
                                                   std::optional<uint64_t> offset, size_t size) {
@@ -235,25 +275,12 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   const uint64_t file_size = file->buffer ? file->buffer->GetSize() : inode->size;
   const uint64_t begin = std::min(offset.value_or(file_size), kMaxFileSize);
   const int64_t block_count = EstimateGrowth(*file, *inode, begin, begin + size);
-  const int64_t max_block_count =
-      static_cast<int64_t>(inode->block_count) + GetBufferedGrowth(*file) + block_count;
-  // A file without a name is charged to no project, but must fit in the last one that it had.
-  bool is_charged = false;
-  const std::shared_ptr<const UnnamedFile> unnamed = node.files.FindUnnamedFile(file->id);
-  if (unnamed) {
-    co_await RecordQuotaProject(node, session, file->id, unnamed->directory);
-  } else if (inode->link_count > 0) {
-    CO_ASSIGN_OR_RETURN(is_charged, co_await UpdateQuotaProject(node, session, *file, *inode));
-  }
+  CO_ASSIGN_OR_RETURN(const bool is_charged,
+                      co_await TrackWrittenFile(node, session, file, *inode));
   if (block_count <= 0 || !file->quota_project || !HasQuota(session, file->quota_project)) {
     co_return nullptr;
   }
   const ProjectId project = *file->quota_project;
-  if (is_charged) {
-    node.uncharged_files.erase(file->id);
-  } else {
-    node.uncharged_files[file->id] = {file, unnamed != nullptr, max_block_count - block_count};
-  }
   Result<QuotaGate::Admission> admission =
       co_await AdmitBlocks(node, session, project, block_count, is_charged);
   // The estimate assumes that the holes of a sparse file are in the range of this write.

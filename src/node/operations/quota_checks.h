@@ -12,6 +12,16 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                   std::shared_ptr<File> file,
                                                   std::optional<uint64_t> offset, size_t size);
 
+// Precedes any growth of `file`, whose committed value is `inode`. Updates File::quota_project and
+// Node::uncharged_files, and returns whether a project is charged for the file.
+Task<Result<bool>> TrackWrittenFile(Node& node, Session& session, std::shared_ptr<File> file,
+                                    const Inode& inode);
+// Sets the element of Node::uncharged_files for such a file, and returns it.
+UnchargedFile& AddUnchargedFile(Node& node, const std::shared_ptr<File>& file, const Inode& inode);
+// Fails with EDQUOT unless a file for which TrackWrittenFile has returned `is_charged` may grow by
+// a block in `project`. Must not hold a file's mutex.
+Task<Status> CheckQuotaHasRoom(Node& node, Session& session, ProjectId project, bool is_charged);
+
 // An orphan does not know its project, whose quota must still limit the writes through this node's
 // handles. So each of these sets File::quota_project, unless the project is unknown. This one is
 // for a linked `inode`, and returns whether a project is charged for it.

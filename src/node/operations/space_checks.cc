@@ -8,6 +8,16 @@
 namespace diskbound {
 namespace {
 
+bool IsSelected(const File& file, WriteSelection selection) {
+  if (selection.kind == WriteSelection::Kind::kCharged) {
+    return HasChargedWrites(file, selection.project.value());
+  }
+  return (!selection.project || file.quota_project == selection.project) &&
+         (selection.kind == WriteSelection::Kind::kAll || !file.IsUnstored());
+}
+
+}  // namespace
+
 Task<Result<uint64_t>> CountUnmappedBlocks(DataReader& reader, const ExtentList& root,
                                            uint64_t begin, uint64_t end) {
   constexpr size_t kMaxExtentCount = 1024;
@@ -24,16 +34,6 @@ Task<Result<uint64_t>> CountUnmappedBlocks(DataReader& reader, const ExtentList&
   }
   co_return count;
 }
-
-bool IsSelected(const File& file, WriteSelection selection) {
-  if (selection.kind == WriteSelection::Kind::kCharged) {
-    return HasChargedWrites(file, selection.project.value());
-  }
-  return (!selection.project || file.quota_project == selection.project) &&
-         (selection.kind == WriteSelection::Kind::kAll || !file.IsUnstored());
-}
-
-}  // namespace
 
 Task<Result<uint64_t>> CountHoleBlocks(Node& node, Session& session, InodeId id, uint64_t begin,
                                        uint64_t end) {

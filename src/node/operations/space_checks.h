@@ -5,6 +5,10 @@
 
 namespace diskbound {
 
+// Returns how many of the file blocks [begin, end) the tree of `root` lacks.
+Task<Result<uint64_t>> CountUnmappedBlocks(DataReader& reader, const ExtentList& root,
+                                           uint64_t begin, uint64_t end);
+
 // Returns how many of the file blocks [begin, end) lie in holes of the committed inode `id`.
 Task<Result<uint64_t>> CountHoleBlocks(Node& node, Session& session, InodeId id, uint64_t begin,
                                        uint64_t end);

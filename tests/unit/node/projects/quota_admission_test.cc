@@ -67,6 +67,56 @@ TEST_P(QuotaAdmissionTest, FileThatARenameReplacesKeepsItsQuota) {
   ExpectLimit(file.handle);
 }
 
+// Bug 2204.
+TEST_P(QuotaAdmissionTest, HolesAreNotMappedOnceStoresHaveFilledTheQuota) {
+  MakeLimitedProject();
+  for (const bool is_deleted : {false, true}) {
+    const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0644, O_RDWR)).value();
+    ASSERT_OK(Run(first_.SetAttributes(root_, file.attributes.id, {.size = 100 * kBlockSize})));
+    if (is_deleted) {
+      RemoveFile("p/file");
+    }
+    const auto read_page = [&](uint64_t index) {
+      return RunForErrno(first_.PreparePageRead(file.handle, /*is_writable=*/true,
+                                                (index + 1) * kBlockSize, index * kBlockSize));
+    };
+    const auto write_back_page = [&](uint64_t index) {
+      return RunForErrno(first_.Write(root_, file.handle, index * kBlockSize, Bytes(kBlockSize, 1),
+                                      {.is_writeback = true}));
+    };
+    ASSERT_EQ(read_page(50), 0);
+    for (uint64_t index = 0; index < 8; ++index) {
+      ASSERT_EQ(read_page(index), 0);
+      ASSERT_EQ(write_back_page(index), 0);
+    }
+    EXPECT_EQ(read_page(8), EDQUOT);
+    // The kernel already has this page, so its store has been accepted.
+    EXPECT_EQ(write_back_page(50), 0);
+    EXPECT_EQ(read_page(50), 0);
+    EXPECT_EQ(read_page(7), 0);
+    EXPECT_EQ(read_page(8), EDQUOT);
+    ASSERT_OK(Run(first_.SetAttributes(root_, file.attributes.id, {.size = 0})));
+    ASSERT_OK(Run(first_.SetAttributes(root_, file.attributes.id, {.size = 100 * kBlockSize})));
+    EXPECT_EQ(read_page(8), 0);
+    first_.EndPageReads(file.attributes.id, /*releases_lock=*/true);
+    first_.Release(file.handle);
+    if (!is_deleted) {
+      RemoveFile("p/file");
+    }
+  }
+}
+
+// Bug 2204.
+TEST_P(QuotaAdmissionTest, FullProjectAllowsLoadsFromHoles) {
+  MakeLimitedProject();
+  const OpenedFile file = Run(first_.Create(root_, GetEntry("p/file"), 0644, O_RDWR)).value();
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(8))));
+  ASSERT_OK(Run(first_.SetAttributes(root_, file.attributes.id, {.size = 100 * kBlockSize})));
+  EXPECT_THAT(Run(first_.PreparePageRead(file.handle, /*is_writable=*/true, 100 * kBlockSize, 0)),
+              Succeeds());
+  first_.Release(file.handle);
+}
+
 // Bug 2506.
 TEST_P(QuotaAdmissionTest, DeletedFileShowsTheQuota) {
   MakeLimitedProject();

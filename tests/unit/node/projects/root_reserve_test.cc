@@ -101,6 +101,22 @@ TEST_F(RootReserveTest, EveryKindOfAllocationIsChecked) {
   node_.Release(file.handle);
 }
 
+// Bug 2204.
+TEST_F(RootReserveTest, UserMapsNoHolesOnceStoresHaveReachedTheReserve) {
+  const OpenedFile file = Run(node_.Create(user_, {directory_, "file"}, 0644, O_RDWR)).value();
+  ASSERT_OK(Run(node_.SetAttributes(user_, file.attributes.id, {.size = 2 * data_.size()})));
+  SetAvailableBlockCount(GetSpace().root_block_count + 100);
+  const auto read_last_page = [&](const Credentials& caller) {
+    return Run(node_.PreparePageRead(file.handle, /*is_writable=*/true, 2 * data_.size(),
+                                     2 * data_.size() - kBlockSize, caller));
+  };
+  ASSERT_OK(read_last_page(user_));
+  ASSERT_OK(Run(node_.Write(root_, file.handle, 0, data_, {.is_writeback = true})));
+  EXPECT_THAT(read_last_page(root_), Succeeds());
+  EXPECT_TRUE(HasErrorCode(read_last_page(user_), ENOSPC));
+  node_.Release(file.handle);
+}
+
 TEST_F(RootReserveTest, UserGetsNoTimeoutWhileRootReplacesFiles) {
   SetAvailableBlockCount(GetSpace().root_block_count / 2);
   process_.Spawn(ReplaceFilesForever());

@@ -5,10 +5,14 @@
 **Cause.** When the helper and the watchdog are killed together, the node invalidates its pages itself, but only once no request is running. A recall that met the dead helper ended at once,
 so the peer's write could return while a mapping still showed the old contents. The window was a few milliseconds, or as long as a running request.
 
-**Fix.** A failed drop of read-only pages waits for that cleanup (`KernelCache::DropPages`). At first every failed invalidation waited. A `rename` that drops dirty pages then
-waited for itself, and gave `ETIMEDOUT` instead of `ENOTCONN` in `KillDuringDropTest`.
+**Fix.** A failed drop waits for that cleanup (`HelperProcess::WaitForCleanup`), unless it belongs to a request that has been abandoned. The node abandons its running requests two heartbeat intervals after the helper's exit.
+A peer that takes the write lock recalls the page key afterwards, so writable pages are covered too.
 
-**Open.** The wait ends after 6 s, because the caller can itself be a running request. Beside a request that runs for longer, and for writable pages, the window remains. That has no expected failure.
-A fix would tell a peer's recall from the node's own drops, and let only the former wait without limit.
+| failed attempt | result |
+| --- | --- |
+| Every failed invalidation waits. | A `rename` that drops dirty pages waited for itself, and gave `ETIMEDOUT` instead of `ENOTCONN` in `KillDuringDropTest`. |
+| Only drops of read-only pages wait, for up to 6 s. | Beside a longer request, the mapping still showed old contents. A page read that waited for the peer's write lock also closed a cycle: write, recall, cleanup, page read. With a lease period of 4 s, that write then gave `ETIMEDOUT`, in 1 of 7 runs of the coherence cases under load. |
 
-**Test.** The coherence case `page_of_killed_helper_beside_a_running_request` holds the window open with a paused peer. It failed 3 of 3 runs without the fix, and passed 3 of 3 with it.
+**Cost.** The peer's call waits for up to two heartbeat intervals. The dying node's slower requests fail instead of finishing.
+
+**Tests.** The three cases of `regression.3302.*` fail with the second attempt. One forces the cycle. The coherence case `page_of_killed_helper_beside_a_running_request` fails without any wait.

@@ -16,6 +16,7 @@
 #include <cstring>
 
 #include "base/process_status.h"
+#include "frontend/kernel/request_deadline.h"
 #include "frontend/linux/cache_expiration.h"
 #include "frontend/linux/mount_namespace.h"
 #include "frontend/linux/orphaned_pages.h"
@@ -263,9 +264,10 @@ void HelperProcess::CleanUpKilledHelper(int fuse_descriptor) {
 
 Task<> HelperProcess::WaitForCleanup() {
   // The cleanup waits for the running requests, and the caller may be one of them.
-  constexpr Duration kTimeout = std::chrono::seconds(6);
-  if (has_exited_) {
-    co_await cleanup_ended_.WaitFor(kTimeout);
+  // A recall is never abandoned.
+  const CallContext& context = co_await GetCallContext();
+  while (has_exited_ && !cleanup_ended_.IsSet() && !IsAbandoned(context)) {
+    co_await cleanup_ended_.WaitFor(kAbandonPollInterval);
   }
 }
 

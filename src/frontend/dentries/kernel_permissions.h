@@ -29,6 +29,8 @@ class KernelPermissions {
   // refresh, after which the kernel discards the reply's attributes.
   Task<bool> PrepareReply(RequestType type, pid_t thread_id, uint64_t node_id,
                           Attributes attributes);
+  // Makes the kernel forget the ACLs of `inode`, and apply its current attributes.
+  Task<> Refresh(KernelInode inode);
   // Records the reply to a SETATTR, which the kernel always applies.
   void RecordChange(uint64_t node_id, const Attributes& attributes);
   // Whether the latest request for `node_id` has found the ACL with `checksum`.
@@ -69,8 +71,6 @@ class KernelPermissions {
   static Values GetValues(const Attributes& attributes);
   // Makes `attributes` the latest of `node_id`.
   Entry& UpdateEntry(uint64_t node_id, const Attributes& attributes);
-  // Makes the kernel forget the ACLs of `inode`, and apply its current attributes.
-  Task<> Refresh(KernelInode inode);
   Task<> AcquireKey(KernelInode inode, uint64_t handle, std::shared_ptr<Event> has_ended);
   Task<> RepeatRefresh(KernelInode inode, Instant deadline, std::shared_ptr<Event> has_ended);
 

@@ -265,3 +265,7 @@ These are unreviewed.
   `AppendTakesFourRoundTrips` allows 5.5 round trips instead of 4.8 for large records, and 5 commands of the follower instead of 4. Both were limits on that optimization's speed.
 - Two mutants survived the faster paths, so their tests gained cases and lost none. `ChangeAdvancesATimeThatWasObservedAfterItsPrefetch` also runs on a node that is not idle, which does not advance times eagerly.
   `UnacknowledgedSynchronousWriteThatIsRevokedBeforeItsTimeoutIsNoLoss` reveals the takeover earlier than the existing test, whose write probably times out first now.
+- A seed's bound on lost attempts has the mutant `lost_attempts_are_bounded`, for which it fails at least 12 of the first 60 seeds.
+- `EachWriteOfASyncIsRepeatedAfterADeferredError` covers the data write, the intent and the commit. If every new block's write gets the error, the pool runs out and `fsync` fails.
+- The simulator checks bug 1509 (`lost_write_refuses_transactions` fails 64 of 500 seeds) and the stored marks of bug 2615. Only 1 of 500 seeds catches `snapshot_keeps_mark`, so that mutant names a scripted test.
+- The history checker accepts two more documented errors ([bugs 3500 and 3501](bug-3500-checker-rejects-documented-errors.md)).

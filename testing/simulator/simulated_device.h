@@ -20,7 +20,10 @@ class SimulatedDevice final : public BlockDevice {
   [[nodiscard]] bool HasReservations() const override { return lun_.options_.has_reservations; }
   Task<Status> Register(uint64_t key) override;
   Task<Status> PreemptAndAbort(uint64_t victim_key) override;
+  [[nodiscard]] uint32_t GetDeferredErrorCount() const override { return deferred_error_count_; }
 
+  // Reports a lost write to this process, without losing one.
+  void InjectDeferredError() { ++deferred_error_count_; }
   // The plain writes that have ended with an unknown outcome.
   [[nodiscard]] uint64_t GetUnknownWriteCount() const { return unknown_write_count_; }
 
@@ -32,6 +35,7 @@ class SimulatedDevice final : public BlockDevice {
   SimulatedProcess& process_;
   std::string initiator_;
   uint64_t unknown_write_count_ = 0;
+  uint32_t deferred_error_count_ = 0;
   // The keys that this device has removed.
   std::shared_ptr<std::set<uint64_t>> preempted_keys_ = std::make_shared<std::set<uint64_t>>();
 };

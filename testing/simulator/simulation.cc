@@ -1,5 +1,7 @@
 #include "testing/simulator/simulation.h"
 
+#include <fcntl.h>
+
 #include <cstring>
 
 #include "base/coverage.h"
@@ -110,6 +112,10 @@ class Simulation {
       cluster_.ReportViolation("a transaction lost too many attempts to cuts or to its own node");
       RETURN_IF_ERROR(cluster_.GetStatus());
     }
+    if (random_.GenerateBool(0.1) &&
+        (options_.lun.has_reservations || options_.lun.supports_drain)) {
+      RETURN_IF_ERROR(CheckDeferredError());
+    }
     CountResults(cluster_.GetHistory());
     return cluster_.GetDigest();
   }
@@ -119,6 +125,39 @@ class Simulation {
     for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
       cluster_.CrashNode(index);
     }
+  }
+
+  // After a report of a lost write, every node refuses changes, whichever nodes restart.
+  Status CheckDeferredError() {
+    constexpr int kRoundCount = 3;
+    CountBranch("fault.deferred_error");
+    has_deferred_error_ = true;
+    RETURN_IF_ERROR(cluster_.MountAll());
+    cluster_.GetNode(random_.GenerateBelow(cluster_.GetNodeCount())).device->InjectDeferredError();
+    world_.RunFor(cluster_.GetLeasePeriod());
+    for (int round = 0; round < kRoundCount; ++round) {
+      RETURN_IF_ERROR(cluster_.MountAll());
+      for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
+        SimulatedNode& node = cluster_.GetNode(index);
+        const EntryName entry = {cluster_.GetRoot(), "refused"};
+        const auto file =
+            world_.Run(*node.process, node.filesystem->Create({}, entry, 0644, O_WRONLY | O_EXCL));
+        if (!HasErrorCode(file, EROFS)) {
+          return MakeError(EPROTO, "after a deferred error, a create on {} returned {}", node.name,
+                           file ? "success" : file.error().ToString());
+        }
+      }
+      for (size_t index = 0; index < cluster_.GetNodeCount(); ++index) {
+        if (random_.GenerateBool(0.4)) {
+          cluster_.CrashNode(index, /*reboots_machine=*/random_.GenerateBool(0.5));
+        } else if (random_.GenerateBool(0.5)) {
+          world_.Start(*cluster_.GetNode(index).process, cluster_.Unmount(index));
+          RETURN_IF_ERROR(cluster_.WaitUntil([&] { return !cluster_.GetNode(index).IsRunning(); },
+                                             4 * cluster_.GetLeasePeriod(), "a node to unmount"));
+        }
+      }
+    }
+    return cluster_.GetStatus();
   }
 
   Status StartNodes() {
@@ -156,7 +195,12 @@ class Simulation {
     for (int count = 0; count < kConcurrentFsckCount; ++count) {
       const Duration delay = random_.ChooseElement(workload_->GetPhaseStarts()) - world_.Now() +
                              random_.GenerateDuration(options_.lun.max_latency, lease_period);
-      world_.Schedule(delay, [this] { std::ignore = cluster_.CheckVolumeCopy(); });
+      world_.Schedule(delay, [this] {
+        // fsck reports a deferred error as a problem.
+        if (!has_deferred_error_) {
+          std::ignore = cluster_.CheckVolumeCopy();
+        }
+      });
     }
     world_.RunUntil([&] { return !cluster_.GetStatus(); },
                     workload_->GetPhaseStarts().back() - world_.Now() +
@@ -174,6 +218,7 @@ class Simulation {
 
   Random random_;
   bool is_nearly_full_;
+  bool has_deferred_error_ = false;
   SimulatedClusterOptions options_;
   SimulatedCluster cluster_;
   World& world_ = cluster_.GetWorld();

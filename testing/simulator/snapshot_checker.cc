@@ -180,6 +180,7 @@ class TreeReader {
             inode.size,
             inode.modification_time,
             inode.change_time};
+    file.has_lost_writes = inode.has_lost_writes;
     if (const Attachment attributes = inode.extended_attributes; attributes.block != kNoBlock) {
       RETURN_IF_ERROR(ReadExtent(
           {.block = attributes.block, .block_count = 1, .checksum = attributes.checksum}));
@@ -208,9 +209,10 @@ class TreeReader {
 
 std::string SnapshotFile::ToString() const {
   return fmt::format(
-      "inode {}, mode {:o}, uid {}, {} links, size {}, times {} and {}, data {:x}, attributes {:x}",
+      "inode {}, mode {:o}, uid {}, {} links, size {}, times {} and {}, data {:x}, attributes "
+      "{:x}{}",
       id.block, mode, uid, link_count, size, modification_time, change_time, data_hash,
-      extended_attributes_checksum);
+      extended_attributes_checksum, has_lost_writes ? ", lost writes" : "");
 }
 
 uint64_t HashFileBlock(uint64_t file_block, std::span<const uint8_t> bytes) {
@@ -221,7 +223,11 @@ uint64_t HashFileBlock(uint64_t file_block, std::span<const uint8_t> bytes) {
 }
 
 Status CompareSnapshotFiles(const SnapshotFiles& expected, const SnapshotFiles& actual) {
-  const auto [expected_file, actual_file] = std::ranges::mismatch(expected, actual);
+  const auto matches = [](const auto& expected_entry, auto actual_entry) {
+    actual_entry.second.has_lost_writes &= expected_entry.second.has_lost_writes;
+    return expected_entry == actual_entry;
+  };
+  const auto [expected_file, actual_file] = std::ranges::mismatch(expected, actual, matches);
   if (expected_file == expected.end() && actual_file == actual.end()) {
     return {};
   }

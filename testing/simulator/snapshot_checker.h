@@ -26,6 +26,8 @@ struct SnapshotFile {
   uint64_t extended_attributes_checksum = 0;
   // The root of another project, of which only `id` and `mode` are set.
   bool is_nested_project = false;
+  // A snapshot must keep a stored mark. It may also show a void lock, or a mark from a full volume.
+  bool has_lost_writes = false;
 };
 
 // By path from the project's root, whose own path is empty.

@@ -42,6 +42,15 @@ struct SnapshotWalk {
       }
       co_return Status();
     }
+    if (file.has_lost_writes) {
+      CountBranch("check.snapshot_mark");
+      const Result<std::string> mark =
+          co_await filesystem.GetExtendedAttribute({}, id, "user.diskbound.lost_writes");
+      if (!HasErrorCode(mark, ENODATA)) {
+        CO_RETURN_IF_ERROR(mark);
+      }
+      file.has_lost_writes = mark.has_value();
+    }
     file.size = attributes.size;
     file.data_hash = 0;
     for (uint64_t offset = 0; offset < attributes.size; offset += kMaxTransferSize) {

@@ -204,6 +204,28 @@ TEST_F(ScsiFilesystemTest, DeferredErrorsAreCountedInStatusAndMetrics) {
   EXPECT_THAT(FormatMetrics(status), testing::ContainsRegex("deferred_errors_total[^ ]* 3\n"));
 }
 
+// A deferred error belongs to an earlier command, and the LUN has not executed the current one.
+TEST_F(ScsiFilesystemTest, EachWriteOfASyncIsRepeatedAfterADeferredError) {
+  ScsiNode& node = MountNode(1);
+  const FileHandle handle = node.initiator.Run(node.WriteTemporaryFile("file")).value();
+  std::set<decltype(Request::cdb)> failed_commands;
+  node.initiator.host.paths[0].intercept = [&](const Request& request) {
+    // A plain write is repeated in other blocks, so only the first one fails.
+    constexpr uint8_t kCompareAndWrite = 0x89;
+    const auto key = request.cdb[0] == kCompareAndWrite ? request.cdb : decltype(request.cdb)();
+    return IsTransfer(request) && request.IsWrite() && failed_commands.insert(key).second
+               ? std::optional(Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}})
+               : std::nullopt;
+  };
+  EXPECT_THAT(node.initiator.Run(node.filesystem.Sync(handle)), Succeeds());
+  // The data, an intent and the commit.
+  EXPECT_GE(failed_commands.size(), 3);
+  node.initiator.process.Crash();
+  ScsiNode& peer = MountNode(1);
+  world.RunFor(2 * peer.filesystem.GetSuperblock().lease_period);
+  EXPECT_THAT(peer.initiator.Run(peer.VerifyFile("file.tmp")), Succeeds());
+}
+
 // Bug 1509. The lost write may have been a bitmap's, whose blocks would then be allocated again.
 class ScsiDeferredErrorTest : public ScsiFilesystemTest {
  protected:

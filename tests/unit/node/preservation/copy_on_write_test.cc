@@ -94,6 +94,22 @@ TEST_P(CopyOnWriteTest, OnlyBlocksFromBeforeTheCutAreRetained) {
             (Tree{{"file", std::string(kBlockCount * kBlockSize, 'a')}}));
 }
 
+// Bug 2615.
+TEST_P(CopyOnWriteTest, SnapshotHasTheMarkOfLostWritesFromItsCut) {
+  const std::string name = "user.diskbound.lost_writes";
+  const auto get_mark = [&](const std::string& snapshot) {
+    const InodeId id = GetId("p/.snapshots/" + snapshot + "/file");
+    return Run(second_.GetExtendedAttribute(root_, id, name));
+  };
+  WriteFile("p/file", "contents");
+  TakeSnapshot("p", "intact");
+  ASSERT_OK(Run(first_.SetExtendedAttribute(root_, GetId("p/file"), name, "restore", 0)));
+  TakeSnapshot("p", "marked");
+  ASSERT_OK(Run(first_.RemoveExtendedAttribute(root_, GetId("p/file"), name)));
+  EXPECT_TRUE(HasErrorCode(get_mark("intact"), ENODATA));
+  EXPECT_TRUE(get_mark("marked"));
+}
+
 TEST_P(CopyOnWriteTest, OnlyTheAttributesOfTheCutAreRetained) {
   WriteFile("p/file", "");
   const auto set_attribute = [&](const std::string& value) {

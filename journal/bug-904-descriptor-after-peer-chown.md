@@ -16,8 +16,8 @@ then calls `statx`. A recall of the size key would also drop pages.
 **A wrong first version** answered that `statx` like any other, so it waited for the file's writer, which was inside its
 `chown`. Concurrent calls then took 10 to 20 s. It is now answered like a permission check.
 
-**Directories and write-only creations** stayed open in 0.4.0, because neither had a key that lasted as long as the descriptor. Every file handle now has the
-size key, and an OPENDIR stores the open key. It waits for that write for at most 1 s, so that listings work while the LUN stalls writes. It then reads the inode
+**Directories and write-only creations** stayed open in 0.4.0, because neither had a key that lasted as long as the descriptor. Now an
+OPENDIR stores the open key. It waits for that write for at most 1 s, so that listings work while the LUN stalls writes. It then reads the inode
 in the background, for a change that overlapped the `open`. Such a change can be missed for that one round trip.
 
 | alternative, not built | why not |
@@ -32,3 +32,13 @@ One run each, for 241 directories with 2 ms of latency, on a busy host:
 | first `find` | 5.4, then 5.8 | 4,725, then 4,969 | 21, then 262 |
 | second `find` | 3.7, then 4.2 | 3,478, then 3,719 | 29, then 269 |
 | `scan` | 0.37, then 0.24 | 1,951, then 2,184 | 1, then 235 |
+
+## Write-only creations
+
+A size key for every handle ended this case, but [was undone](bug-2554-lock-at-old-end.md). An open key would add a compare-and-write to each publish.
+
+**Fix.** The inode names its creator, and the first of that node's reports that can list the handle. So the push also goes to the creator if that report is missing or lists the file (`FindOpenCreator`).
+
+**Test.** `regression.904.new_owner_after_write_only_creation.*`, which was an expected failure.
+
+**Cost.** None for the creator. A `chown` of a file that a peer has created within the last two heartbeats waits for that peer, up to its takeover.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 from harness import expect_equal, get_outcome, register_case, set_user
 
@@ -43,11 +44,16 @@ def check_new_owner_of_directory(cluster):
     expect_equal(client.get_outcome(os.fchmod, descriptor, 0o700), "ok", "fchmod by the owner")
 
 
-@register_case(wrong_result="fchmod by the owner: 'EPERM',")
-def check_new_owner_after_write_only_creation(cluster):
+@register_case("unreported", "in_slot", "in_open_list")
+def check_new_owner_after_write_only_creation(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     client = cluster.start_client()
+    for index in range(40 if variant == "in_open_list" else 0):
+        client.run_call(os.open, f"{node}/{index}", os.O_WRONLY | os.O_CREAT)
     descriptor = client.run_call(os.open, f"{node}/file", os.O_WRONLY | os.O_CREAT)
+    if variant != "unreported":
+        # Lets the node report the file in a heartbeat, and the peer read that.
+        time.sleep(3)
     client.run_call(set_user, USER_ID)
     os.chown(f"{peer}/file", USER_ID, 0)
     expect_equal(client.get_outcome(os.fchmod, descriptor, 0o600), "ok", "fchmod by the owner")

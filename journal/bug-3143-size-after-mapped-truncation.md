@@ -22,5 +22,8 @@ caller's system call. For a shrink, it writes the pages back and drops them, and
 
 **Cost.** A shrink of a file with writable pages writes them back, also if no peer has it open, and the program faults them in again. That was not timed.
 
-**What remains.** The old behaviour, if the node cannot read the size: for a caller that it may not trace, io_uring, `openat2` and probably 32-bit programs. None of these has a test.
-A peer's wait for its pin also still ends after 500 ms for any other reason.
+**Calls that show no size.** io_uring, `openat2` and 32-bit programs kept the old behaviour at first. The node now takes each of their truncations for a shrink. A write can send the same REMOVEXATTR,
+so for io_uring and undecoded calls it looks for `do_truncate` in the caller's kernel stack. The variants `io_uring` and `i386` of the test fail without that.
+
+**What remains.** A node without root's capabilities can read neither, and allows shared mappings only with `allow_unsupported_host`.
+A peer's wait for its pin also still ends after 500 ms for any other reason. Without that limit, the truncation and the pin could wait for each other.

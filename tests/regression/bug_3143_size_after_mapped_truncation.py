@@ -8,14 +8,32 @@ import os
 import struct
 import termios
 
-from harness import expect_equal, register_case, write_file
-from system_calls import Mapping
+from framework import CaseSkipped
+from harness import expect_equal, get_outcome, register_case, write_file
+from i386_programs import build_i386_program
+from system_calls import Mapping, run_io_uring_entry
 
 OLD_SIZE, NEW_SIZE = 40_000, 5_000
+IORING_OP_FTRUNCATE = 55
+I386_TRUNCATE = 92
 
 
-@register_case()
-def check_peer_has_new_size(cluster):
+def truncate_file(cluster, variant, path, descriptor):
+    if variant == "ftruncate":
+        os.ftruncate(descriptor, NEW_SIZE)
+    elif variant == "io_uring":
+        entry = struct.pack("=BBHiQ", IORING_OP_FTRUNCATE, 0, 0, descriptor, NEW_SIZE)
+        outcome = get_outcome(run_io_uring_entry, entry)
+        if outcome == "EINVAL":
+            raise CaseSkipped("IORING_OP_FTRUNCATE needs Linux 6.9")
+        assert outcome == 0, outcome
+    else:
+        body = f'return InvokeSystemCall({I386_TRUNCATE}, (long)"{path}", {NEW_SIZE}, 0);'
+        cluster.run_command(build_i386_program(cluster, body)).check_returncode()
+
+
+@register_case("ftruncate", "io_uring", "i386")
+def check_peer_has_new_size(cluster, variant):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     write_file(f"{node}/file", bytes(OLD_SIZE))
     peer_descriptor = os.open(f"{peer}/file", os.O_RDONLY)
@@ -24,7 +42,7 @@ def check_peer_has_new_size(cluster):
     if not cluster.is_control:
         mapping.store_bytes(0, b"x")
 
-    os.ftruncate(descriptor, NEW_SIZE)
+    truncate_file(cluster, variant, f"{node}/file", descriptor)
 
     (size,) = struct.unpack(
         "i", fcntl.ioctl(peer_descriptor, termios.FIONREAD, bytes(4))

@@ -27,7 +27,8 @@ and appends with `RWF_APPEND`. The data is right, but the position is 2^56 + 3, 
 
 **Later.** The watchdog reads the limit of the last writable opener again when it raises the size. `limit_set_after_open` was an expected failure, and passes.
 
-**Left.** A limit is unknown if it is set after the raise, or after the open by any other thread than the last opener, or if that thread has ended. No test shows these.
+**Left.** A limit is unknown if it is set after the raise, or after the open by any other thread than the last opener, or if that thread has ended. `limit_set_after_opener_has_ended` is an expected failure.
+The kernel checks the limit before any request, and does not say which processes have a descriptor.
 The first write after `fcntl` has set `O_APPEND` succeeds with the wrong position, since stdio would discard its data after `EINTR`
 (`append_mode_set_after_open` is an expected failure).
 

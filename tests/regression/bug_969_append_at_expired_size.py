@@ -6,7 +6,7 @@ import resource
 import signal
 import time
 
-from harness import expect_equal, register_case, write_file
+from harness import BackgroundCall, expect_equal, register_case, write_file
 from transfer_calls import transfer_synchronously, write_data
 
 
@@ -101,3 +101,24 @@ def check_append_mode_set_after_open(cluster):
     descriptor = client.run_call(os.open, f"{root}/file", flags)
     client.run_call(fcntl.fcntl, descriptor, fcntl.F_SETFL, os.O_APPEND)
     expect_position_after_pause(cluster, client, write_record, descriptor)
+
+
+def open_in_thread(path):
+    return BackgroundCall(os.open, path, os.O_RDWR).receive_outcome()
+
+
+def append_record_without_signal(path, descriptor):
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    return append_record(path, descriptor)
+
+
+@register_case(wrong_result="the file position: 'EFBIG',", is_intermittent=True)
+def check_limit_set_after_opener_has_ended(cluster):
+    (root,) = cluster.start_nodes("node", lease_seconds=10)
+    path = f"{root}/file"
+    write_file(path, b"old")
+    client = cluster.start_client()
+    descriptor = client.run_call(open_in_thread, path)
+    if not cluster.is_control:
+        client.run_call(resource.setrlimit, resource.RLIMIT_FSIZE, (1 << 30, 1 << 30))
+    expect_position_after_pause(cluster, client, append_record_without_signal, path, descriptor)

@@ -16,7 +16,7 @@ and three nodes. The host's load was 170 to 560 on 32 cores, so no rate was meas
 | `race_calls.py` | no fault; a full pool; takeovers | 100,000; 46,000; over 130,000 | bug 3624, and the waits below |
 | `race_invariants.py` | logs, a counter under locks, replaced trees and directory times, beside pauses, stalls and signals | over 90,000 checks | no wrong result |
 | `rejoin_open_files.py` | 6,000 open files | 4 takeovers | bugs 3622 and 3623 |
-| `create_files.cc` | 1,500 threads, and 200 more that were killed | 3,900 files | no error; a quarter of the creates took over 20 s (bug 3420) |
+| a publisher that was not kept | 1,500 threads, and 200 more that were killed | 3,900 files | no error; a quarter of the creates took over 20 s (bug 3420) |
 
 Programs that peers replace, a loop image that moves between nodes, sockets, FIFOs and `git` worked.
 

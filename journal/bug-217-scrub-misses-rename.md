@@ -15,10 +15,26 @@ all visited inodes, which takes tens of GB.
 
 **Cost.** Directories are read 2 to 10 times, files in changed leaves up to twice, and each leaf takes 9 to 18 bytes of memory.
 
-**Open.** A file that is renamed past all ten walks is missed, and in the leaves that looks like a create and an unlink.
-It has then passed through a leaf that changed between the last two walks. 0aaf361 listed those directories as unverified and exited
-with 8. It was undone, since no scrub during an ingest could then succeed. `tests/regression/bug_217_scrub_misses_rename.py` is an expected failure.
+## A file that is renamed past all ten walks
 
-A walk of a temporary snapshot would end that. `scrub` works on the device, without a mount and without the
-node's transactions, so it cannot create one. The snapshot would also retain all deleted files of the volume for the days that a scrub takes.
-A scrub of a project's snapshot, by its path, misses nothing.
+In the leaves, that looks like a create and an unlink, so the tool cannot tell it from an ingest without the nodes.
+
+| option | verdict |
+| --- | --- |
+| Exit with 8 if the last walk has found a change. | Built in 0aaf361, and undone: no scrub during an ingest could succeed. |
+| Walk a temporary snapshot. | `scrub` works without a mount, and the snapshot would retain all deleted files for days. |
+| Read the allocated blocks that no walk has visited. | The set of visited blocks takes 32 GB for 1 PB. |
+| Count moves in the journal, atomically with their commit. | The journal's sector is full. |
+| **Count moves in the heartbeat.** | The slot has room, and 0.4.0 ignores the field. |
+
+**Fix.** `Slot::move_number` changes after each rename between two leaves, and after each link. The first move of a file that the same incarnation has created is exempt, because it publishes that file.
+So without a counted move, a file can hide from only one walk of two. After every second walk that has found changes, the scrub awaits three heartbeats of each node. It ends if no number and no slot has changed.
+After five such pairs it lists its path as unverified, and exits with 8. A single file or a snapshot needs one walk. Directories get no exemption, since each new ancestor could hide a file from one more walk.
+
+**Test.** `ScrubMoveTest` moves the file out of each leaf just before the scrub reads it. It replaces the expected failure, whose file stayed in one leaf and so was never missed.
+
+**Cost.** A scrub of a changing volume waits about 3 s at its end, and during an ingest takes two walks instead of ten. It exits with 8 beside continual moves of older files or directories, although it has
+probably found them. A node remembers up to 56,000 new files, in about 2 MB.
+
+**Open.** Beyond `max_leaf_count`, the later walks visit only directories, and a resumed scrub skips what it had finished. Either misses a file that was renamed once.
+The move numbers do not help there: a first move suffices, and an ingest makes those all the time. The moves of an online `repair` are not counted.

@@ -110,6 +110,7 @@ Task<Status> AddFirstEntry(Node& node, Session& session, Transaction& transactio
   SetOnlyEntry(session, entry, inode);
   inode.has_contents_mark = node.contents_guard.ShouldMarkNewFile(session);
   inode.change_time = AdvanceTime(inode.change_time, node.GetWallTime());
+  session.GetMoveTracker().RecordNewFile(id);
   editor.Put(located.position, id, DT_REG);
   co_return co_await editor.Finish();
 }

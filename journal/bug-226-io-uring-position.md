@@ -61,3 +61,14 @@ those requests with `ENOSYS`, and inspected the transfer that followed. Both exp
 
 So the polls themselves are the cost. Probably io_uring polls and retries a buffered write up to 128 times before it gives it to a worker; that was not traced. The kernel cannot be told to poll only some handles.
 Both expected failures therefore remain.
+
+## A write after io_uring's read
+
+**Fix.** A write at the offset of the handle's last uninspected read is inspected. If it uses the file position, and a queue has a read of that descriptor at the position, it gives `ESPIPE`.
+The reverse is still allowed, for programs that rewind and read their output back.
+
+**Test.** `write_after_plain_read_and_io_uring_read`, which was an expected failure.
+
+**Cost.** One inspection for each `write` that follows a `read` and a seek back to its start. A handle is exempt once an inspection has found a `pwrite`, so a database pays for one.
+
+**Open** once the queue entry is gone: the requests and all of the caller's state then equal those of a plain transfer and an `lseek` (`write_after_plain_read_and_closed_ring`, `closed_ring_between_plain_writes`).

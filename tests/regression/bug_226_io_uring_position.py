@@ -108,10 +108,12 @@ def check_closed_ring_between_plain_writes(cluster):
     expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
-def expect_write_after_io_uring_read(cluster, plain_read_size):
+def expect_write_after_io_uring_read(
+    cluster, plain_read_size, submit=submit_to_lasting_ring, first_data=b""
+):
     path, descriptor = open_file(cluster, b"AAABBBCCC")
-    position = len(os.read(descriptor, plain_read_size))
-    has_io_uring_read = get_outcome(read_with(submit_to_lasting_ring), descriptor) != "ESPIPE"
+    position = os.write(descriptor, first_data) + len(os.read(descriptor, plain_read_size))
+    has_io_uring_read = get_outcome(read_with(submit), descriptor) != "ESPIPE"
     position += 3 if has_io_uring_read else 0
     expected = bytearray(b"AAABBBCCC")
     outcome = get_outcome(os.write, descriptor, b"x")
@@ -125,10 +127,25 @@ def check_write_after_io_uring_read(cluster):
     expect_write_after_io_uring_read(cluster, 0)
 
 
+@register_case("first_write", "later_write")
+def check_write_after_plain_read_and_io_uring_read(cluster, variant):
+    expect_write_after_io_uring_read(cluster, 3, first_data=b"A" * (variant == "later_write"))
+
+
 @register_case(wrong_result="wrong contents after 1$")
-def check_write_after_plain_read_and_io_uring_read(cluster):
+def check_write_after_plain_read_and_closed_ring(cluster):
     """The second read is not inspected, and the write equals one after lseek(2)."""
-    expect_write_after_io_uring_read(cluster, 3)
+    expect_write_after_io_uring_read(cluster, 3, submit_io_uring)
+
+
+@register_case()
+def check_write_after_plain_reads_and_seek(cluster):
+    _, descriptor = open_file(cluster, b"AAABBBCCC")
+    read_asynchronously(submit_to_lasting_ring, descriptor, 3, 6)
+    assert [os.read(descriptor, 3), os.read(descriptor, 3)] == [b"AAA", b"BBB"]
+    os.lseek(descriptor, 3, os.SEEK_SET)
+    outcome = get_outcome(os.write, descriptor, b"x")
+    expect_true(outcome == 1, f"the write after lseek gives {outcome}")
 
 
 @register_case()

@@ -25,14 +25,35 @@ bool FilePositions::IsIoUringWorker(pid_t thread_id) {
   return is_worker_by_thread_.Insert(thread_id, name.starts_with("iou-wrk-"));
 }
 
+std::optional<Transfer> FilePositions::FindReadAtSameOffset(const Transfer& transfer) {
+  const History* const read =
+      transfer.is_write ? histories_.Find({transfer.handle, false}) : nullptr;
+  if (read == nullptr || read->last.size == 0 || read->call_offset != transfer.offset) {
+    return std::nullopt;
+  }
+  return read->last;
+}
+
+Task<bool> FilePositions::MayHaveUsedPosition(Transfer read) {
+  const auto has_entry = [read] {
+    return std::ranges::any_of(ListControlBlocks(read, {}), [&](const ControlBlock& block) {
+      return block.descriptor && block.offset == ControlBlock::kFilePosition &&
+             (block.is_vectored || block.buffer.size >= read.size);
+    });
+  };
+  co_return (co_await workers_.RunFunction(has_entry)).value_or(false);
+}
+
 PositionCheck FilePositions::RecordTransfer(const Transfer& transfer, int open_flags) {
   if ((open_flags & required_flags_) != required_flags_) {
     return PositionCheck::kNone;
   }
+  const bool follows_read =
+      FindReadAtSameOffset(transfer) && handles_with_offsets_.Find(transfer.handle) == nullptr;
   const History* const previous = histories_.Find(GetKey(transfer));
   const bool is_from_worker = previous != nullptr && IsIoUringWorker(transfer.thread_id);
-  const bool is_first =
-      previous == nullptr || transfer.offset == 0 || (is_from_worker && !previous->is_from_worker);
+  const bool is_first = previous == nullptr || transfer.offset == 0 || follows_read ||
+                        (is_from_worker && !previous->is_from_worker);
   const bool is_repeated =
       previous != nullptr && previous->last.size > 0 &&
       (previous->last.offset == transfer.offset || previous->call_offset == transfer.offset);
@@ -76,7 +97,17 @@ Task<Status> FilePositions::CheckExplicitOffset(Transfer transfer, PositionCheck
     return std::ranges::count(blocks, ControlBlock::kFilePosition, &ControlBlock::offset) > 0 &&
            std::ranges::count(blocks, transfer.offset, &ControlBlock::offset) == 0;
   };
-  if (may_use_position && (co_await workers_.RunFunction(uses_position)).value_or(false)) {
+  bool is_refused =
+      may_use_position && (co_await workers_.RunFunction(uses_position)).value_or(false);
+  if (is_synchronous && transfer.is_write && !origin.call.file_position) {
+    handles_with_offsets_.Insert(transfer.handle, true);
+  } else if (is_synchronous && transfer.is_write) {
+    handles_with_offsets_.Erase(transfer.handle);
+    if (const std::optional<Transfer> read = FindReadAtSameOffset(transfer); read && !is_refused) {
+      is_refused = co_await MayHaveUsedPosition(*read);
+    }
+  }
+  if (is_refused) {
     // A refused transfer leaves the position as it should be.
     if (!is_repeated) {
       histories_.Erase(GetKey(transfer));

@@ -7,8 +7,8 @@ namespace diskbound {
 
 enum class PositionCheck : uint8_t {
   kNone,
-  // The handle's first transfer in its direction, one at offset 0, or the first that a worker of
-  // io_uring sends after another thread.
+  // The handle's first transfer in its direction, one at offset 0, the first that a worker of
+  // io_uring sends after another thread, or a write for which FindReadAtSameOffset has a result.
   kFirstTransfer,
   // The transfer starts where the handle's previous call in that direction may have.
   kRepeatedOffset,
@@ -48,6 +48,10 @@ class FilePositions {
 
   static Key GetKey(const Transfer& transfer) { return {transfer.handle, transfer.is_write}; }
   void ForgetTransfer(const Transfer& transfer);
+  // For a write, returns the handle's last read if that has started at the same offset, and may
+  // have come from io_uring.
+  std::optional<Transfer> FindReadAtSameOffset(const Transfer& transfer);
+  Task<bool> MayHaveUsedPosition(Transfer read);
   bool IsIoUringWorker(pid_t thread_id);
 
   TransferInspector& inspector_;
@@ -57,6 +61,8 @@ class FilePositions {
   // The kernel does advance the position after a write that extends the file.
   bool is_advanced_by_extension_;
   BoundedCache<Key, History> histories_{kThreadHistorySize};
+  // The handles whose last inspected write had an explicit offset, as in a database.
+  BoundedCache<FileHandle, bool> handles_with_offsets_{kThreadHistorySize};
   BoundedCache<pid_t, bool> is_worker_by_thread_{kThreadHistorySize};
 };
 

@@ -12,16 +12,24 @@ sys.path.append(str(pathlib.Path(__file__).resolve().parents[2] / "regression"))
 
 import run_regressions
 from backup_scenario import BackupScenario
+from churn_scenario import ChurnScenario
+from diff_scenario import DiffScenario
 from harness import CASES, Case
+from interrupted_repair_scenario import InterruptedRepairScenario
 from load_scenario import LoadScenario
 from repair_scenario import RepairScenario
 from series_scenario import SeriesScenario
+from soak_scenario import SoakScenario
 
 SCENARIOS = {
     "series": SeriesScenario,
     "load": LoadScenario,
     "backup": BackupScenario,
     "repair": RepairScenario,
+    "interrupted-repair": InterruptedRepairScenario,
+    "diff": DiffScenario,
+    "churn": ChurnScenario,
+    "soak": SoakScenario,
 }
 
 
@@ -43,8 +51,9 @@ def main():
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=10)
     parser.add_argument("--image", help="for series: upgrade tests/format/IMAGE.img.gz")
-    parser.add_argument("--old-binary", help="for backup and repair: runs the first rounds")
+    parser.add_argument("--old-binary", help="for backup, repair and churn: an earlier release")
     parser.add_argument("--damage-other-blocks", action="store_true", help="for repair")
+    parser.add_argument("--features", help="for churn: comma-separated; default: by the seed")
     settings, other_arguments = parser.parse_known_args()
     for seed in range(settings.first_seed, settings.first_seed + settings.seed_count):
         function = functools.partial(run_seed, SCENARIOS[settings.scenario], seed, settings)

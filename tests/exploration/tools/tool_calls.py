@@ -16,7 +16,7 @@ class ToolCalls:
 
     def run_tool(self, *arguments, exit_codes=(0,)):
         """Returns a CompletedProcess."""
-        result = self.cluster.run_command(self.cluster.binary, *arguments)
+        result = self.cluster.run_command(self.cluster.binary, *arguments, timeout=400)
         self.counts[arguments[0]] += 1
         expect_true(
             result.returncode in exit_codes,

@@ -55,8 +55,11 @@ Status RunProjectDelete(const ProjectArguments& arguments) {
 }
 
 Status RunProjectRecount(const ProjectArguments& arguments) {
+  const Result<ProjectInfo> previous = GetProject(arguments.directory, {});
   RETURN_IF_ERROR(RecountProject(arguments.directory));
-  ASSIGN_OR_RETURN(const ProjectInfo project, WaitUntilCounted(arguments.directory));
+  RETURN_IF_ERROR(previous);
+  ASSIGN_OR_RETURN(const ProjectInfo project,
+                   WaitUntilCounted(arguments.directory, previous->started_count_epoch));
   if (arguments.prints_json) {
     PrintJson(ConvertUsageToJson(project));
   } else {
@@ -126,11 +129,12 @@ Result<std::vector<ProjectInfo>> ProjectSelection::ListProjects(
   return std::move(list.projects);
 }
 
-Result<ProjectInfo> WaitUntilCounted(const std::string& directory) {
+Result<ProjectInfo> WaitUntilCounted(const std::string& directory, uint32_t previous_epoch) {
   ProgressLine progress;
   for (;;) {
     ASSIGN_OR_RETURN(const ProjectInfo project, GetProject(directory, {}));
-    if (project.usage_state != project_protocol::UsageState::kCounting) {
+    if (project.usage_state != project_protocol::UsageState::kCounting ||
+        project.count_epoch > previous_epoch) {
       return GetProject(directory, {.includes_usage = true});
     }
     progress.Show(fmt::format("counted {} files; an interruption leaves the rest to the nodes",

@@ -20,8 +20,11 @@ struct ProjectSelection {
   bool prints_json = false;
 };
 
-// Returns the project with its usage once no recount is pending, and shows the progress until then.
-Result<project_protocol::ProjectInfo> WaitUntilCounted(const std::string& directory);
+// Returns the project with its usage once no recount is pending, or its count_epoch exceeds
+// `previous_epoch`: directory moves can request recounts without end. Shows the progress until
+// then.
+Result<project_protocol::ProjectInfo> WaitUntilCounted(const std::string& directory,
+                                                       uint32_t previous_epoch);
 
 nlohmann::ordered_json ConvertUsageToJson(const project_protocol::ProjectInfo& project);
 

@@ -27,8 +27,11 @@ Status RunQuotaSet(const QuotaArguments& arguments) {
     return MakeError(EINVAL, "--bytes is {}; expected at least {}, or 0 for no limit",
                      arguments.request.max_bytes, kBlockSize);
   }
+  const Result<ProjectInfo> previous = GetProject(arguments.directory, {});
   RETURN_IF_ERROR(SetQuota(arguments.directory, arguments.request));
-  ASSIGN_OR_RETURN(const ProjectInfo project, WaitUntilCounted(arguments.directory));
+  RETURN_IF_ERROR(previous);
+  ASSIGN_OR_RETURN(const ProjectInfo project,
+                   WaitUntilCounted(arguments.directory, previous->count_epoch));
   if (arguments.prints_json) {
     PrintJson(ConvertUsageToJson(project));
   }

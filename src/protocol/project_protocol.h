@@ -116,10 +116,19 @@ struct ProjectInfo {
   uint64_t counted_file_count = 0;
   // Oldest first.
   std::vector<SnapshotInfo> snapshots;
+  // Sent only for the first project of a list, and not by release 0.4.0. ProjectEntry::count_epoch,
+  // and its value once the running count has ended.
+  uint32_t count_epoch = 0;
+  uint32_t started_count_epoch = 0;
 };
 
 struct ProjectList {
-  void Visit(auto& archive) { archive(volume_uuid, LongSequence<decltype(projects)>{projects}); }
+  void Visit(auto& archive) {
+    archive(volume_uuid, LongSequence<decltype(projects)>{projects});
+    if (!projects.empty()) {
+      archive(TrailingFields(projects.front().count_epoch, projects.front().started_count_epoch));
+    }
+  }
 
   std::array<uint8_t, 16> volume_uuid{};
   // The project that contains the directory, and then, by path, those below the directory that the

@@ -166,6 +166,10 @@ Task<Result<ProjectInfo>> DescribeProject(Node& node, const Catalog& catalog, Pr
     info.max_bytes = project.max_bytes;
     info.max_files = project.max_files;
     info.counted_file_count = node.recounter.GetProgress(project.root);
+    const SnapshotEntry* const snapshot = catalog.FindSnapshot(project.id, kRecountSnapshotName);
+    info.count_epoch = project.count_epoch;
+    info.started_count_epoch =
+        std::max(project.count_epoch, snapshot != nullptr ? snapshot->epoch + 1 : 0);
   }
   if (request.includes_usage && project.count_epoch != 0) {
     CO_ASSIGN_OR_RETURN(const Usage usage,

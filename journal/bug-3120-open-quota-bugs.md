@@ -6,7 +6,7 @@ None of these loses data. No fix below was built.
 
 | bug | symptom | cause | why it is open | test |
 | --- | --- | --- | --- | --- |
-| 3120 | A file with links in two projects grows while one is charged, and the unlink there moves it to the other beyond its limit. So can a file that is created in a removed tree, or reopened through `/proc` after a peer has deleted it. | A file is charged to one project, and an unlink is never refused. An orphan or a removed tree stores no project. | Only `EXDEV` for [links between projects](bug-2655-linked-files-exceed-quota.md) ends the first, and a new field the others. | case 3120 |
+| 3120 | A file with links in two projects grows while one is charged, and the unlink there moves it to the other beyond its limit. | A file is charged to one project, and an unlink is never refused. | [No rule that the inode can support](bug-3120-files-without-a-project.md#links-in-two-projects) ends it. | case 3120 |
 | 3121 | A file with three links loses its last one in the charged project, whose next recount omits it. It counts nowhere until a link changes, or another project's recount finds it. | An inode does not list its directories. | A flag for links in several projects would change the format. | case 3121 |
 | 2205 | A node ends while it charges the linked files of a deleted project or a moved directory to the volume's own project, which is not counted. They stay charged to the old id. | The walk has no stored request. | A request would make the whole volume counted. | none: 3121 shows the resulting state |
 | 2201 | Users on several nodes together take root's reserve of a small volume. | A node learns of its peers' writes only through heartbeats. | Counting the peers' pools does not help, since heartbeats report them too. It needs an allowance per heartbeat, as quotas have. | case 2201 |

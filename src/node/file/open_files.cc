@@ -89,7 +89,7 @@ bool OpenFiles::IsProtected(InodeId id) const {
   const auto lookup = lookups_.find(id);
   return (file && file->protection == Protection::kIntact &&
           file->handle_count + file->protecting_opening_count > file->opening_count) ||
-         (lookup != lookups_.end() && IsRecentEpoch(lookup->second));
+         (lookup != lookups_.end() && IsRecentEpoch(lookup->second.epoch));
 }
 
 Status OpenFiles::CheckProtected(InodeId id) const {
@@ -131,7 +131,7 @@ std::vector<std::shared_ptr<File>> OpenFiles::EndProtection() {
 
 std::optional<std::vector<InodeBlock>> OpenFiles::CollectOpenFiles(size_t max_count) {
   ++epoch_;
-  absl::erase_if(lookups_, [&](const auto& lookup) { return !IsRecentEpoch(lookup.second); });
+  absl::erase_if(lookups_, [&](const auto& lookup) { return !IsRecentEpoch(lookup.second.epoch); });
   if (handle_counts_.size() > max_count) {
     return std::nullopt;
   }

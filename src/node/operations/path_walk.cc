@@ -399,7 +399,7 @@ Task<std::optional<PathWalk::LookupResult>> PathWalk::ConfirmCoveredLookup(Sessi
   }
   CountBranch("walk.lookup_under_intent");
   if (covered->result.attributes) {
-    node_.files.RecordLookup(covered->result.attributes->id, start_epoch_);
+    node_.files.RecordLookup(covered->result.attributes->id, start_epoch_, entry.directory);
   }
   co_return std::move(covered->result);
 }

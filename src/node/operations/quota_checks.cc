@@ -24,6 +24,50 @@ void SetQuotaProject(Node& node, File& file, std::optional<ProjectId> project) {
   }
 }
 
+// For a linked `inode`. Returns whether a project is charged for it.
+Task<Result<bool>> UpdateQuotaProject(Node& node, Session& session, File& file,
+                                      const Inode& inode) {
+  if (!HasCountedProject(session)) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
+  SetQuotaProject(node, file, project);
+  co_return project.has_value();
+}
+
+struct FormerProject {
+  // Nothing after a read error, and with `is_freed`.
+  std::optional<ProjectId> project;
+  bool is_in_removed_tree = false;
+  // An ancestor does not exist any more.
+  bool is_freed = false;
+};
+
+// Finds the project that contains `directory`, or did before its removal or that of an ancestor.
+Task<FormerProject> FindFormerProject(Node& node, Session& session, InodeId directory) {
+  const InodeId root = node.volume.GetSuperblock().GetRootInode();
+  FormerProject former;
+  std::set<InodeId> visited;
+  for (InodeId id = directory; visited.insert(id).second;) {
+    if (id == InodeId()) {
+      former.is_freed = true;
+      break;
+    }
+    const Result<Inode> inode = co_await session.GetReader().ReadValue<Inode>(id.GetAddress());
+    if (!inode) {
+      former.is_freed = HasErrorCode(inode, ESTALE);
+      break;
+    }
+    if (id == root || IsProjectRoot(*inode)) {
+      former.project = inode->project;
+      break;
+    }
+    former.is_in_removed_tree = former.is_in_removed_tree || inode->is_removed_tree;
+    id = inode->parent;
+  }
+  co_return former;
+}
+
 // Returns null if the project of the inode `id` is unknown.
 Task<Result<const ProjectEntry*>> FindQuotaProject(Node& node, Session& session,
                                                    const Catalog& catalog, InodeId id) {
@@ -305,14 +349,33 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   co_return admission;
 }
 
-Task<Result<bool>> UpdateQuotaProject(Node& node, Session& session, File& file,
-                                      const Inode& inode) {
-  if (!HasCountedProject(session)) {
-    co_return true;
+Task<Status> AdmitWritableOpen(Node& node, Session& session, File& file, const Inode& inode) {
+  if (inode.link_count > 0 &&
+      (co_await UpdateQuotaProject(node, session, file, inode)).value_or(true)) {
+    co_return Status();
   }
-  CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode));
-  SetQuotaProject(node, file, project);
-  co_return project.has_value();
+  if (file.quota_project || !HasQuota(session)) {
+    co_return Status();
+  }
+  const FormerProject former = co_await FindFormerProject(node, session, file.last_directory);
+  SetQuotaProject(node, file, former.project);
+  // A linked file may have left `last_directory` before that was deleted.
+  if (former.is_freed && (inode.link_count == 0 || former.is_in_removed_tree)) {
+    CountBranch("quota.open_without_project_refused");
+    co_return MakeError(ESTALE);
+  }
+  co_return Status();
+}
+
+Task<Status> AdmitNewFile(Node& node, Session& session, File& file, InodeId directory) {
+  file.last_directory = directory;
+  co_await RecordQuotaProject(node, session, file.id, directory);
+  if (file.quota_project || !HasQuota(session)) {
+    co_return Status();
+  }
+  const FormerProject former = co_await FindFormerProject(node, session, directory);
+  SetQuotaProject(node, file, former.project);
+  co_return former.is_freed&& former.is_in_removed_tree ? MakeError(ENOENT) : Status();
 }
 
 Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId directory) {
@@ -352,6 +415,11 @@ Task<Status> DirectoryTransfers::AddMove(Transaction& transaction, InodeId id, I
   if (tree == trees_.end() || (is_target_limited_ && !tree->second.is_for_quota)) {
     missing_tree_ = id;
     co_return MakeError(ErrorKind::kLockHeld);
+  }
+  // A program such as mv then copies the tree, which the quota limits.
+  if (is_target_limited_ && tree->second.count.is_partial) {
+    CountBranch("quota.uncounted_directory_refused");
+    co_return MakeError(EXDEV);
   }
   if (from) {
     transaction.GetAllocationLog().moved_usage[*from] += -tree->second.count.usage;

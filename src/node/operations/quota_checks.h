@@ -23,10 +23,12 @@ UnchargedFile& AddUnchargedFile(Node& node, const std::shared_ptr<File>& file, c
 Task<Status> CheckQuotaHasRoom(Node& node, Session& session, ProjectId project, bool is_charged);
 
 // An orphan does not know its project, whose quota must still limit the writes through this node's
-// handles. So each of these sets File::quota_project, unless the project is unknown. This one is
-// for a linked `inode`, and returns whether a project is charged for it.
-Task<Result<bool>> UpdateQuotaProject(Node& node, Session& session, File& file, const Inode& inode);
-// For the file `id`, if it is open, which is created in `directory` or has been unlinked from it.
+// handles. So each of these sets File::quota_project, unless the project is unknown. On a volume
+// with a quota, this one fails with ESTALE if the directories that would show it have been freed.
+Task<Status> AdmitWritableOpen(Node& node, Session& session, File& file, const Inode& inode);
+// Likewise with ENOENT, for a file that is being created in `directory`.
+Task<Status> AdmitNewFile(Node& node, Session& session, File& file, InodeId directory);
+// For the file `id`, if it is open, which has no name yet or has been unlinked from `directory`.
 Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId directory);
 
 // Follows the cut after `directory` has changed its project. Charges the files below it that

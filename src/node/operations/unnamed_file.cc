@@ -49,7 +49,7 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
                                                 .umask = caller.umask});
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
-  co_await RecordQuotaProject(node, session, id, directory);
+  CO_RETURN_IF_ERROR(co_await AdmitNewFile(node, session, *file, directory));
   node.locks.Adopt(session, file, std::move(inode));
   file->buffer->GetLockedInode().SetUnstored(
       std::make_unique<UnstoredInode>(session, id, unnamed, acl));

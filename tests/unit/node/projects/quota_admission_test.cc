@@ -117,6 +117,81 @@ TEST_P(QuotaAdmissionTest, FullProjectAllowsLoadsFromHoles) {
   first_.Release(file.handle);
 }
 
+// Bug 3120.
+TEST_P(QuotaAdmissionTest, DeletedFileThatIsReopenedKeepsItsQuota) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "p/file", ""));
+  const InodeId id = GetId("p/file");
+  const FileHandle reader = Run(first_.Open(root_, id, O_RDONLY)).value();
+  ASSERT_OK(Run(second_.Unlink(root_, GetEntry("p/file"))));
+  world_.RunFor(kLeasePeriod);
+  ExpectLimit(Run(first_.Open(root_, id, O_WRONLY)).value());
+  first_.Release(reader);
+}
+
+// Bug 3120.
+TEST_P(QuotaAdmissionTest, FileThatIsDeletedAfterItsLookupKeepsItsQuota) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "p/file", ""));
+  const InodeId id = GetId("p/file");
+  ASSERT_OK(Run(second_.Unlink(root_, GetEntry("p/file"))));
+  ExpectLimit(Run(first_.Open(root_, id, O_WRONLY)).value());
+}
+
+// Bug 3120.
+TEST_P(QuotaAdmissionTest, DeletedFileOfAFreedDirectoryIsNotReopenedForWriting) {
+  MakeLimitedProject();
+  MakeDirectories({"p/d"});
+  ASSERT_OK(TryWriteFile(second_, "p/d/file", ""));
+  const InodeId id = GetId("p/d/file");
+  const FileHandle reader = Run(first_.Open(root_, id, O_RDONLY)).value();
+  ASSERT_OK(Run(second_.Unlink(root_, GetEntry("p/d/file"))));
+  ASSERT_OK(Run(second_.RemoveDirectory(root_, GetEntry("p/d"))));
+  WaitForReclamation();
+  EXPECT_EQ(RunForErrno(first_.Open(root_, id, O_WRONLY)), ESTALE);
+  first_.Release(reader);
+}
+
+// Bug 3120.
+TEST_P(QuotaAdmissionTest, FilesInARemovedTreeKeepItsQuota) {
+  MakeLimitedProject();
+  MakeDirectories({"p/d", "p/d/e"});
+  WriteFile("p/d/e/old", "");
+  const InodeId old_id = GetId("p/d/e/old");
+  const EntryName entry = GetEntry("p/d/e/new");
+  ASSERT_OK(Run(second_.RemoveTree(root_, GetEntry("p/d"))));
+  const FileHandle old_handle = Run(first_.Open(root_, old_id, O_WRONLY)).value();
+  const FileHandle new_handle = Run(first_.Create(root_, entry, 0644, O_WRONLY)).value().handle;
+  for (const FileHandle handle : {old_handle, new_handle}) {
+    EXPECT_EQ(RunForErrno(Append(first_, handle, MakeData(9))), EDQUOT);
+    EXPECT_EQ(RunForErrno(Append(first_, handle, MakeData(1))), 0);
+    first_.Release(handle);
+  }
+}
+
+// Bug 3120.
+TEST_P(QuotaAdmissionTest, DirectoryThatIsNotCountedInTimeStaysOutside) {
+  MakeLimitedProject();
+  MakeDirectories({"outside/d"});
+  ASSERT_OK(TryWriteFile(second_, "outside/d/file", MakeData(9)));
+  const SectorNumber sector = GetId("outside/d").GetAddress(kRootBucketIndex).sector;
+  const EntryName source = GetEntry("outside");
+  const EntryName target = GetEntry("p/outside");
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == sector;
+  });
+  std::optional<Status> status;
+  const auto rename = [&]() -> Task<> {
+    status = co_await first_.Rename(root_, source, target, RenameMode::kReplace);
+  };
+  process_.Spawn(rename());
+  world_.RunFor(kLeasePeriod * 6 / 10);
+  Heal();
+  ASSERT_TRUE(world_.RunUntil([&] { return status.has_value(); }, kLeasePeriod));
+  EXPECT_TRUE(HasErrorCode(*status, EXDEV));
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+}
+
 // Bug 2506.
 TEST_P(QuotaAdmissionTest, DeletedFileShowsTheQuota) {
   MakeLimitedProject();

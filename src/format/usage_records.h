@@ -22,13 +22,21 @@ struct UsageCounter {
 struct UsageRecord {
   static constexpr RecordType kType = RecordType::kUsage;
   static constexpr size_t kCounterCount = 5;
-  void Visit(auto& archive) { std::apply(archive, counters); }
+  void Visit(auto& archive) {
+    std::apply(archive, counters);
+    archive(TrailingFields(reporter, uncharged_block_counts));
+  }
 
+  static size_t GetIndex(ProjectId project) { return project / kSectorsPerBlock % kCounterCount; }
   [[nodiscard]] UsageCounter& GetCounter(ProjectId project) {
-    return counters.at(project / kSectorsPerBlock % kCounterCount);
+    return counters.at(GetIndex(project));
   }
 
   std::array<UsageCounter, kCounterCount> counters;
+  // For each counter, the blocks of the files without a name that `reporter` writes in its project.
+  // Void once that journal is closed.
+  Incarnation reporter;
+  std::array<uint32_t, kCounterCount> uncharged_block_counts{};
 };
 
 // A slot has one usage block for each range of projects that it has changed.

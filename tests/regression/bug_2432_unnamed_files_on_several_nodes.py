@@ -9,7 +9,7 @@ MAX_BYTES = 4_000_000
 FILE_SIZE = 3 << 20
 
 
-@register_case(wrong_result=r"the nodes have stored 9437184 bytes")
+@register_case()
 def check_unnamed_files_share_the_quota(cluster):
     roots = cluster.start_nodes("first", "second", "third", lease_seconds=20)
     run_diskbound(cluster, "project", "create", f"{roots[0]}/p")

@@ -211,34 +211,76 @@ int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
   return count;
 }
 
-// Replaces the upper bounds of CountUnchargedBlocks by exact counts.
-Task<Status> RefreshUnchargedFiles(Node& node, Session& session, ProjectId project) {
-  CO_RETURN_IF_ERROR(
-      co_await CommitSelectedWrites(node, session, {WriteSelection::Kind::kStored, project}));
+// Replaces UnchargedFile::block_count by the committed count, for each file of `project` whose
+// write lock this node has released. With `only_changed`, omits those that it has not locked since.
+Task<> ReadUnchargedFiles(Node& node, ProjectId project, bool only_changed) {
   for (const auto& [id, uncharged] : std::map(node.uncharged_files)) {
     const std::shared_ptr<File> file = uncharged.file.lock();
-    if (!file || file->buffer || file->quota_project != project) {
+    if (!file || file->buffer || file->quota_project != project ||
+        (only_changed && uncharged.read_lock_count == file->lock_count)) {
       continue;
     }
+    const uint64_t lock_count = file->lock_count;
     const Result<Inode> inode = co_await node.reader.ReadValue<Inode>(id.GetAddress());
     if (const auto entry = node.uncharged_files.find(id);
         inode && entry != node.uncharged_files.end() &&
         entry->second.block_count == uncharged.block_count) {
       entry->second.block_count = static_cast<int64_t>(inode->block_count);
+      entry->second.read_lock_count = lock_count;
     }
   }
+}
+
+// Replaces the upper bounds of CountUnchargedBlocks by exact counts.
+Task<Status> RefreshUnchargedFiles(Node& node, Session& session, ProjectId project) {
+  CO_RETURN_IF_ERROR(
+      co_await CommitSelectedWrites(node, session, {WriteSelection::Kind::kStored, project}));
+  co_await ReadUnchargedFiles(node, project, /*only_changed=*/false);
   co_return Status();
 }
 
-// Admits `block_count` further blocks of `file`, which has a `quota_project` with a limit.
+// Admits `block_count` further blocks of a file whose `quota_project` has a limit.
 Task<Result<QuotaGate::Admission>> AdmitBlocks(Node& node, Session& session, ProjectId project,
                                                int64_t block_count, bool is_charged) {
   const auto commit_writes = [&] {
     return CommitSelectedWrites(node, session, {WriteSelection::Kind::kCharged, project});
   };
-  co_return co_await node.quotas.AdmitWrite(session, project, block_count,
-                                            is_charged ? 0 : CountUnchargedBlocks(node, project),
-                                            commit_writes);
+  if (is_charged) {
+    co_return co_await node.quotas.AdmitWrite(session, project, block_count, std::nullopt,
+                                              commit_writes);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const QuotaGate::Admission admission,
+      co_await node.quotas.AdmitWrite(session, project, block_count,
+                                      CountUnchargedBlocks(node, project), commit_writes));
+  // No buffer has the blocks until the admission ends.
+  node.admitted_uncharged_counts[project] += block_count;
+  const QuotaGate::Admission counted_admission(
+      &node, [admission, &node, project, block_count](const void*) {
+        node.admitted_uncharged_counts[project] -= block_count;
+      });
+  co_await node.quotas.ReportUnchargedBlocks(
+      session, project,
+      [&node, project] {
+        return CountUnchargedBlocks(node, project) + node.admitted_uncharged_counts[project];
+      },
+      [&node, project] { return ReadUnchargedFiles(node, project, /*only_changed=*/true); });
+  co_return counted_admission;
+}
+
+// Repeats AdmitBlocks after EDQUOT, once RefreshUnchargedFiles has made this node's counts exact.
+Task<Result<QuotaGate::Admission>> ReadmitBlocks(Node& node, Session& session, ProjectId project,
+                                                 int64_t block_count, bool is_charged) {
+  Result<QuotaGate::Admission> admission =
+      co_await AdmitBlocks(node, session, project, block_count, is_charged);
+  // A peer lowers its report up to a heartbeat interval after it has linked or closed a file.
+  if (HasErrorCode(admission, EDQUOT) && !is_charged &&
+      node.quotas.HasPeerReports(session, project)) {
+    CountBranch("quota.peer_report_awaited");
+    co_await session.GetChannel().Sleep(node.volume.GetTiming().heartbeat_interval * 3 / 2);
+    admission = co_await AdmitBlocks(node, session, project, block_count, is_charged);
+  }
+  co_return admission;
 }
 
 Task<Status> RequestProjectRecount(Node& node, Session& session, ProjectId id) {
@@ -298,7 +340,7 @@ Task<Status> CheckQuotaHasRoom(Node& node, Session& session, ProjectId project, 
       co_await AdmitBlocks(node, session, project, 1, is_charged);
   if (HasErrorCode(admission, EDQUOT) && !is_charged) {
     CO_RETURN_IF_ERROR(co_await RefreshUnchargedFiles(node, session, project));
-    admission = co_await AdmitBlocks(node, session, project, 1, is_charged);
+    admission = co_await ReadmitBlocks(node, session, project, 1, is_charged);
   }
   co_return admission.map([](const auto&) {});
 }
@@ -339,8 +381,8 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
                                                    GetBlockCount(begin + size)));
     }
     admission =
-        co_await AdmitBlocks(node, session, project,
-                             std::min(block_count, static_cast<int64_t>(hole_count)), is_charged);
+        co_await ReadmitBlocks(node, session, project,
+                               std::min(block_count, static_cast<int64_t>(hole_count)), is_charged);
   }
   if (const auto entry = node.uncharged_files.find(file->id);
       admission && entry != node.uncharged_files.end()) {

@@ -25,7 +25,18 @@ bool IsWithinLimits(const ProjectEntry& entry, Usage growth, Usage amount, int64
 
 }  // namespace
 
-Task<Status> QuotaGate::ReadUsage(ProjectId project, View& view) {
+int64_t QuotaGate::GetAllowanceDivisor() const {
+  const auto node_count = static_cast<int64_t>(session_.GetMembership().GetLiveCount());
+  return kAllowancesPerLimit * node_count;
+}
+
+int64_t QuotaGate::GetBlockAllowance(ProjectId project) const {
+  const uint64_t max_bytes = views_.at(project)->entry.max_bytes;
+  return max_bytes == 0 ? INT64_MAX
+                        : static_cast<int64_t>(max_bytes / kBlockSize) / GetAllowanceDivisor();
+}
+
+Task<Status> QuotaGate::ReadUsage(ProjectId project, View& view, bool includes_reports) {
   CountBranch("quota.usage_read");
   const Usage earlier_growth = view.growth;
   const Instant start_time = session_.GetVolume().GetRuntime().Now();
@@ -36,12 +47,20 @@ Task<Status> QuotaGate::ReadUsage(ProjectId project, View& view) {
   }
   const ProjectEntry* const entry = catalog ? (*catalog)->FindProject(project) : nullptr;
   const bool is_counted = entry != nullptr && entry->count_epoch != 0;
+  std::optional<int64_t> peer_block_count = includes_reports ? std::optional(0) : std::nullopt;
+  // Before the usage, which includes a file that is linked between the two reads.
+  if (is_counted && includes_reports) {
+    CO_ASSIGN_OR_RETURN(peer_block_count,
+                        co_await SumUnchargedBlocks(session_.GetReader(), **catalog, project,
+                                                    session_.GetIncarnation()));
+  }
   if (is_counted) {
     CO_ASSIGN_OR_RETURN(view.used,
                         co_await ReadProjectUsage(session_.GetReader(), **catalog, *entry));
   }
   view.entry = is_counted ? *entry : ProjectEntry();
   view.growth += -earlier_growth;
+  view.peer_block_count = peer_block_count;
   view.epoch = epoch;
   // The limits apply as soon as the first count has ended.
   view.read_time = is_counted ? start_time
@@ -50,9 +69,9 @@ Task<Status> QuotaGate::ReadUsage(ProjectId project, View& view) {
   co_return Status();
 }
 
-Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(ProjectId project, Usage growth,
-                                                          BufferedWrites writes,
-                                                          int64_t uncharged_block_count) {
+Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(
+    ProjectId project, Usage growth, BufferedWrites writes,
+    std::optional<int64_t> uncharged_block_count) {
   const Volume& volume = session_.GetVolume();
   std::shared_ptr<View>& slot = views_[project];
   const std::shared_ptr<View> view = slot =
@@ -62,15 +81,16 @@ Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(ProjectId project, Usa
     return view->growth + view->pending + Usage{writes.count_blocks()} + growth;
   };
   const auto is_within_limits = [&] {
-    return IsWithinLimits(view->entry, growth,
-                          view->used + get_unread() + Usage{uncharged_block_count});
+    const int64_t uncharged_total =
+        uncharged_block_count ? *uncharged_block_count + view->peer_block_count.value_or(0) : 0;
+    return IsWithinLimits(view->entry, growth, view->used + get_unread() + Usage{uncharged_total});
   };
+  const auto lacks_reports = [&] { return uncharged_block_count && !view->peer_block_count; };
   const auto is_within_allowance = [&] {
     const Duration max_age = volume.GetTiming().heartbeat_interval * kHeartbeatsPerRead;
-    const auto node_count = static_cast<int64_t>(session_.GetMembership().GetLiveCount());
-    return view->epoch == session_.GetCoverage().GetEpoch() &&
+    return !lacks_reports() && view->epoch == session_.GetCoverage().GetEpoch() &&
            volume.GetRuntime().Now() < view->read_time + max_age && is_within_limits() &&
-           IsWithinLimits(view->entry, growth, get_unread(), kAllowancesPerLimit * node_count);
+           IsWithinLimits(view->entry, growth, get_unread(), GetAllowanceDivisor());
   };
   if (!is_within_allowance()) {
     const Instant start_time = volume.GetRuntime().Now();
@@ -81,9 +101,9 @@ Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(ProjectId project, Usa
     const Semaphore::Permit permit = co_await view->mutex.Acquire();
     // The calls that have waited during a read share the next one. The changes that have committed
     // during that read may count twice.
-    if (!is_within_allowance() &&
-        (view->read_time <= start_time || (view->growth != Usage() && !is_within_limits()))) {
-      CO_RETURN_IF_ERROR(co_await ReadUsage(project, *view));
+    if (!is_within_allowance() && (lacks_reports() || view->read_time <= start_time ||
+                                   (view->growth != Usage() && !is_within_limits()))) {
+      CO_RETURN_IF_ERROR(co_await ReadUsage(project, *view, uncharged_block_count.has_value()));
     }
     if (!is_within_limits()) {
       CountBranch("quota.exceeded");

@@ -24,10 +24,17 @@ class QuotaGate {
 
   explicit QuotaGate(Session& session) : session_(session) {}
 
-  // Fails with EDQUOT only after a read of the usage during the call. `uncharged_block_count` must
-  // also fit, and takes no allowance.
+  // Fails with EDQUOT only after a read of the usage during the call. For a file that no project is
+  // charged for, `uncharged_block_count` and the peers' reports of such files must also fit.
   Task<Result<Admission>> AdmitChange(ProjectId project, Usage growth, BufferedWrites writes,
-                                      int64_t uncharged_block_count = 0);
+                                      std::optional<int64_t> uncharged_block_count = std::nullopt);
+  // These three must follow an AdmitChange of `project` with `uncharged_block_count`.
+  [[nodiscard]] int64_t GetBlockAllowance(ProjectId project) const;
+  [[nodiscard]] int64_t GetPeerBlockCount(ProjectId project) const {
+    return views_.at(project)->peer_block_count.value_or(0);
+  }
+  // Makes the next such call read the usage and the reports again.
+  void ExpireReports(ProjectId project) { views_.at(project)->peer_block_count.reset(); }
   // For each committed change, whether or not it was admitted.
   void RecordCommit(ProjectId project, Usage change);
 
@@ -42,11 +49,14 @@ class QuotaGate {
     // What this node has added since that read began, and what it has admitted but not committed.
     Usage growth;
     Usage pending;
+    // SumUnchargedBlocks, if that read has included it.
+    std::optional<int64_t> peer_block_count;
     uint32_t epoch = 0;
     Instant read_time = Instant::min();
   };
 
-  Task<Status> ReadUsage(ProjectId project, View& view);
+  Task<Status> ReadUsage(ProjectId project, View& view, bool includes_reports);
+  [[nodiscard]] int64_t GetAllowanceDivisor() const;
 
   Session& session_;
   std::map<ProjectId, std::shared_ptr<View>> views_;

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/coverage.h"
+
 namespace diskbound {
 namespace {
 
@@ -231,12 +233,60 @@ Task<Result<QuotaGate::Admission>> Quotas::AdmitEntry(Session& session, ProjectI
 
 Task<Result<QuotaGate::Admission>> Quotas::AdmitWrite(Session& session, ProjectId project,
                                                       int64_t block_count,
-                                                      int64_t uncharged_block_count,
+                                                      std::optional<int64_t> uncharged_block_count,
                                                       std::function<Task<Status>()> commit_writes) {
   return GetState(session).gate.AdmitChange(
       project, {block_count},
       {std::bind_front(count_buffered_blocks_, project), std::move(commit_writes)},
       uncharged_block_count);
+}
+
+Task<> Quotas::ReportUnchargedBlocks(Session& session, ProjectId project,
+                                     std::function<int64_t()> count_blocks,
+                                     std::function<Task<>()> refresh_count) {
+  SessionState& state = GetState(session);
+  UnchargedReport& report =
+      state.reports.try_emplace(project, session.GetVolume().GetRuntime()).first->second;
+  const auto needs_report = [&] {
+    return count_blocks() - report.block_count > state.gate.GetBlockAllowance(project);
+  };
+  if (!needs_report()) {
+    co_return;
+  }
+  const Semaphore::Permit permit = co_await report.mutex.Acquire();
+  if (!needs_report()) {
+    co_return;
+  }
+  CountBranch("quota.uncharged_blocks_reported");
+  report.block_count = count_blocks();
+  // An unusable counter fails no write.
+  std::ignore = co_await state.ledger.StoreUnchargedCount(project, report.block_count);
+  state.gate.ExpireReports(project);
+  if (!std::exchange(report.has_task, true)) {
+    session.GetChannel().GetTasks().Spawn(
+        LowerReport(session, project, std::move(count_blocks), std::move(refresh_count)));
+  }
+}
+
+Task<> Quotas::LowerReport(Session& session, ProjectId project,
+                           std::function<int64_t()> count_blocks,
+                           std::function<Task<>()> refresh_count) {
+  SessionState& state = GetState(session);
+  UnchargedReport& report = state.reports.at(project);
+  while (report.block_count > 0 && co_await session.GetMembership().WaitForHeartbeat()) {
+    co_await refresh_count();
+    const Semaphore::Permit permit = co_await report.mutex.Acquire();
+    if (const int64_t count = count_blocks(); count < report.block_count) {
+      // A write that is admitted during the commit must not rely on the previous count.
+      const int64_t previous_count = std::exchange(report.block_count, count);
+      // Without a counted project, the store would create a usage block that nothing needs.
+      if (HasCountedProject(session) &&
+          !co_await state.ledger.StoreUnchargedCount(project, count)) {
+        report.block_count = previous_count;
+      }
+    }
+  }
+  report.has_task = false;
 }
 
 }  // namespace diskbound

@@ -37,22 +37,45 @@ class Quotas {
   void AddLeavingUsage(Transaction& transaction, ProjectId project, Usage usage);
   // For a write that adds `block_count` blocks. `commit_writes` commits the project's buffers.
   Task<Result<QuotaGate::Admission>> AdmitWrite(Session& session, ProjectId project,
-                                                int64_t block_count, int64_t uncharged_block_count,
+                                                int64_t block_count,
+                                                std::optional<int64_t> uncharged_block_count,
                                                 std::function<Task<Status>()> commit_writes);
+
+  // Both must follow an AdmitWrite with `uncharged_block_count`. This one returns once peers can
+  // read that count, less at most an allowance. A task then lowers the report as the count falls.
+  Task<> ReportUnchargedBlocks(Session& session, ProjectId project,
+                               std::function<int64_t()> count_blocks,
+                               std::function<Task<>()> refresh_count);
+  // Whether the last admission has found blocks in a peer's report.
+  bool HasPeerReports(Session& session, ProjectId project) {
+    return GetState(session).gate.GetPeerBlockCount(project) > 0;
+  }
 
   // `session` must have no task left.
   void EraseState(const Session& session) { states_.erase(&session); }
 
  private:
+  struct UnchargedReport {
+    explicit UnchargedReport(Runtime& runtime) : mutex(runtime, 1) {}
+
+    // Held while the count is stored.
+    Semaphore mutex;
+    int64_t block_count = 0;
+    bool has_task = false;
+  };
   struct SessionState {
     SessionState(Session& session, RecountRequests& requests)
         : ledger(session, requests), gate(session) {}
 
     UsageLedger ledger;
     QuotaGate gate;
+    std::map<ProjectId, UnchargedReport> reports;
   };
 
   SessionState& GetState(Session& session);
+  // Runs until the report of `project` is 0.
+  Task<> LowerReport(Session& session, ProjectId project, std::function<int64_t()> count_blocks,
+                     std::function<Task<>()> refresh_count);
 
   RecountRequests& requests_;
   const std::function<int64_t(ProjectId)> count_buffered_blocks_;

@@ -84,15 +84,10 @@ Task<Status> UsageLedger::RecordChanges(Transaction& transaction, const Catalog&
   co_return Status();
 }
 
-Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId project,
-                                       uint32_t mark_epoch, Usage change) {
-  if (session_.GetVolume().GetRuntime().Now() < retry_times_[project]) {
-    CountBranch("quota.change_dropped");
-    co_return requests_.RequireRequest(session_, transaction, project);
-  }
-  Account& account = GetAccount(project);
+Task<Result<std::pair<RecordAddress, UsageRecord>>> UsageLedger::ReadRecord(
+    Transaction& transaction, ProjectId project) {
   // Otherwise two attempts could move the same delta.
-  transaction.Hold(co_await account.mutex.Acquire());
+  transaction.Hold(co_await GetAccount(project).mutex.Acquire());
   const auto block =
       blocks_.find(GetUsageBlockKey(session_.GetMembership().GetSlotIndex(), project));
   const RecordAddress address =
@@ -106,7 +101,37 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
     co_return MakeError(ErrorKind::kUnavailable);
   }
   CO_RETURN_IF_ERROR(record);
-  UsageCounter& counter = record->GetCounter(project);
+  co_return std::pair(address, *record);
+}
+
+Task<Status> UsageLedger::StoreUnchargedCount(ProjectId project, int64_t block_count) {
+  const auto store_count = [&](Transaction& transaction) -> Task<Status> {
+    if (session_.GetVolume().GetRuntime().Now() < retry_times_[project]) {
+      co_return MakeError(EIO, "the counter of project {} is unusable", project);
+    }
+    CO_ASSIGN_OR_RETURN(auto stored, co_await ReadRecord(transaction, project));
+    auto& [address, record] = stored;
+    if (std::exchange(record.reporter, session_.GetIncarnation()) != session_.GetIncarnation()) {
+      record.uncharged_block_counts = {};
+    }
+    record.uncharged_block_counts.at(UsageRecord::GetIndex(project)) =
+        std::clamp<int64_t>(block_count, 0, UINT32_MAX);
+    transaction.Write(address, record);
+    co_return Status();
+  };
+  co_return co_await session_.Run(store_count, Visibility::kInternal);
+}
+
+Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId project,
+                                       uint32_t mark_epoch, Usage change) {
+  if (session_.GetVolume().GetRuntime().Now() < retry_times_[project]) {
+    CountBranch("quota.change_dropped");
+    co_return requests_.RequireRequest(session_, transaction, project);
+  }
+  Account& account = GetAccount(project);
+  CO_ASSIGN_OR_RETURN(auto stored, co_await ReadRecord(transaction, project));
+  auto& [address, record] = stored;
+  UsageCounter& counter = record.GetCounter(project);
   const bool is_own = counter.owner == session_.GetIncarnation();
   if (!is_own && counter.owner != kNoIncarnation) {
     // The journal of the slot's previous owner is closed.
@@ -136,7 +161,7 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
   if (delta != Usage()) {
     AddDelta(transaction, project, -delta);
   }
-  transaction.Write(address, *record);
+  transaction.Write(address, record);
   transaction.SetRefusalHandler(address, [this, project] {
     const Volume& volume = session_.GetVolume();
     retry_times_[project] = volume.GetRuntime().Now() + volume.GetTiming().lease_period;

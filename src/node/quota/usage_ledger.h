@@ -21,6 +21,8 @@ class UsageLedger {
   // `catalog` is that of the transaction's epoch. May add a recall, and fail with kUnavailable.
   Task<Status> RecordChanges(Transaction& transaction, const Catalog& catalog,
                              UsageChanges changes);
+  // Sets this slot's element of UsageRecord::uncharged_block_counts, in a transaction of its own.
+  Task<Status> StoreUnchargedCount(ProjectId project, int64_t block_count);
 
  private:
   struct Account {
@@ -42,6 +44,10 @@ class UsageLedger {
   [[nodiscard]] std::vector<ProjectId> ListJournalProjects() const;
   bool FitsInJournal(ProjectId project, Usage change);
   void AddDelta(Transaction& transaction, ProjectId project, Usage change);
+  // Takes the account's mutex, and reads the record with the counter of `project`. May add a
+  // recall, and fail with kUnavailable.
+  Task<Result<std::pair<RecordAddress, UsageRecord>>> ReadRecord(Transaction& transaction,
+                                                                 ProjectId project);
   // Moves the journal's delta and `change` into the counter, after marking it if necessary.
   Task<Status> WriteCounter(Transaction& transaction, ProjectId project, uint32_t mark_epoch,
                             Usage change);

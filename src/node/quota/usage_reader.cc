@@ -6,6 +6,8 @@
 namespace diskbound {
 namespace {
 
+constexpr size_t kMaxReadCount = 256;
+
 // Returns the counter with the delta of its owner's journal added to `total`.
 Task<Result<UsageCounter>> ReadCounter(RecordReader& reader, RecordAddress address,
                                        ProjectId project) {
@@ -32,7 +34,6 @@ Task<Result<UsageCounter>> ReadCounter(RecordReader& reader, RecordAddress addre
 
 Task<Result<Usage>> SumUsageChanges(RecordReader& reader, const Catalog& catalog, ProjectId project,
                                     std::optional<uint32_t> end_epoch, Status* skipped_damage) {
-  constexpr size_t kMaxReadCount = 256;
   Usage sum;
   const auto add_slot = [&](const UsageBlockEntry& entry) -> Task<Status> {
     if (!HasCounterOf(entry, project)) {
@@ -64,6 +65,30 @@ Task<Result<Usage>> ReadProjectUsage(RecordReader& reader, const Catalog& catalo
   usage += project.base_usage;
   // The slots are read at different instants.
   co_return Usage{std::max<int64_t>(usage.block_count, 0), std::max<int64_t>(usage.inode_count, 0)};
+}
+
+Task<Result<int64_t>> SumUnchargedBlocks(RecordReader& reader, const Catalog& catalog,
+                                         ProjectId project, Incarnation own) {
+  int64_t sum = 0;
+  const auto add_report = [&](RecordAddress address) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const UsageRecord record, co_await reader.ReadValue<UsageRecord>(address));
+    const uint32_t block_count = record.uncharged_block_counts.at(UsageRecord::GetIndex(project));
+    if (block_count > 0 && record.reporter != own) {
+      CO_ASSIGN_OR_RETURN(const bool is_closed, co_await reader.IsJournalClosed(record.reporter));
+      sum += is_closed ? 0 : block_count;
+    }
+    co_return Status();
+  };
+  const auto add_slot = [&](const UsageBlockEntry& entry) -> Task<Status> {
+    if (!HasCounterOf(entry, project)) {
+      co_return Status();
+    }
+    const Status status = co_await add_report(GetUsageAddress(entry.block, project));
+    co_return IsDamage(status) || HasErrorCode(status, ESTALE) ? Status() : status;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await ForEachConcurrently(catalog.GetUsageBlocks(), kMaxReadCount, add_slot));
+  co_return sum;
 }
 
 }  // namespace diskbound

@@ -18,4 +18,9 @@ Task<Result<Usage>> SumUsageChanges(RecordReader& reader, const Catalog& catalog
 Task<Result<Usage>> ReadProjectUsage(RecordReader& reader, const Catalog& catalog,
                                      const ProjectEntry& project);
 
+// Adds up what the open incarnations other than `own` have stored for `project` in
+// UsageRecord::uncharged_block_counts. Skips damaged records.
+Task<Result<int64_t>> SumUnchargedBlocks(RecordReader& reader, const Catalog& catalog,
+                                         ProjectId project, Incarnation own);
+
 }  // namespace diskbound

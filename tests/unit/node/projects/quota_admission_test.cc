@@ -49,6 +49,53 @@ TEST_P(QuotaAdmissionTest, UnnamedFilesShareTheRestOfTheQuota) {
   ExpectLimit(create().value().handle);
 }
 
+// Bug 2432.
+TEST_P(QuotaAdmissionTest, UnnamedFilesOfAllNodesShareTheRestOfTheQuota) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "outside/file", ""));
+  const InodeId directory = GetId("p");
+  const auto create = [&](Filesystem& node) {
+    return Run(node.CreateUnnamed(root_, directory, 0644, O_RDWR)).value();
+  };
+  const OpenedFile file = create(first_);
+  const FileHandle other = create(second_).handle;
+  ASSERT_OK(Run(Append(second_, other, MakeData(1))));
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(5))));
+  EXPECT_EQ(RunForErrno(Append(second_, other, MakeData(3))), EDQUOT);
+  // The report still has the linked file.
+  ASSERT_OK(Run(first_.Link(root_, file.attributes.id, GetEntry("p/file"))));
+  ASSERT_OK(Run(Append(second_, other, MakeData(2))));
+  first_.Release(file.handle);
+  RemoveFile("p/file");
+
+  const OpenedFile truncated = create(first_);
+  EXPECT_EQ(RunForErrno(Append(first_, truncated.handle, MakeData(6))), EDQUOT);
+  ASSERT_OK(Run(Append(first_, truncated.handle, MakeData(5))));
+  ASSERT_OK(Run(first_.SetAttributes(root_, truncated.attributes.id, {.size = 0})));
+  ASSERT_OK(Run(first_.Sync(truncated.handle)));
+  ASSERT_OK(Run(Append(second_, other, MakeData(5))));
+  first_.Release(truncated.handle);
+  second_.Release(other);
+  ExpectExactCounters();
+}
+
+// Bug 2432.
+TEST_P(QuotaAdmissionTest, UnnamedFilesOfADeadNodeTakeNoQuota) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "outside/file", ""));
+  const InodeId directory = GetId("p");
+  const FileHandle lost = Run(first_.CreateUnnamed(root_, directory, 0644, O_RDWR)).value().handle;
+  ASSERT_OK(Run(Append(first_, lost, MakeData(8))));
+  StallFirst();
+  world_.RunFor(3 * kLeasePeriod);
+  const FileHandle other =
+      Run(second_.CreateUnnamed(root_, directory, 0644, O_RDWR)).value().handle;
+  EXPECT_EQ(RunForErrno(Append(second_, other, MakeData(8))), 0);
+  second_.Release(other);
+  first_.Release(lost);
+  Heal();
+}
+
 // Bug 2204.
 TEST_P(QuotaAdmissionTest, FileThatAPeerDeletesKeepsItsQuota) {
   MakeLimitedProject();

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/coverage.h"
+#include "node/reclamation/orphan_size.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -63,6 +64,23 @@ int64_t CountDequeuedOrphans(const Superblock& superblock, const Transaction& tr
     }
   });
   return count;
+}
+
+// Returns PendingFrees::block_count for one `orphan` of `transaction`.
+uint32_t EstimateFreedBlocks(const Transaction& transaction, InodeBlock orphan) {
+  std::optional<Inode> inode;
+  transaction.VisitRecords([&](const RecordChange& change) {
+    if (change.changed && change.original->address.sector == GetFirstSector(orphan.block)) {
+      inode = DecodeBody<Inode>(change.GetNewBody());
+    }
+  });
+  if (!inode || inode->is_removed_tree || inode->is_retention_node) {
+    return 0;
+  }
+  const bool has_tree_nodes = std::ranges::any_of(inode->extents, &Extent::height);
+  const uint64_t count = GetOrphanBlockCount(*inode, UINT32_MAX) * (has_tree_nodes ? 2 : 1) +
+                         ListAttachments(*inode).size();
+  return count > UINT32_MAX ? 0 : count;
 }
 
 // Runs a transaction that appends the orphans which `take_orphans` removes from their owner. If the
@@ -134,7 +152,7 @@ OrphanQueueWriter::OrphanQueueWriter(TransactionRunner& runner, SlotIndex slot,
       room_freed_(runner.GetVolume().GetRuntime()) {
   for (const QueuedOrphan& orphan : contents.orphans) {
     TrackEntry(orphan);
-    entries_.insert(orphan.inode);
+    entries_.emplace(orphan.inode, PendingFrees());
   }
 }
 
@@ -146,7 +164,7 @@ Task<Status> OrphanQueueWriter::RereadDamagedRecords() {
   for (const QueuedOrphan& orphan : contents.orphans) {
     if (unread_records_.contains(orphan.record)) {
       TrackEntry(orphan);
-      entries_.insert(orphan.inode);
+      entries_.emplace(orphan.inode, PendingFrees());
     }
   }
   std::erase_if(unread_records_,
@@ -176,14 +194,38 @@ void OrphanQueueWriter::Remove(const QueuedOrphan& orphan) {
   const auto tracked = tracked_entries_.find({orphan.record, orphan.inode});
   CHECK(tracked != tracked_entries_.end());
   tracked_entries_.erase(tracked);
-  EraseEntry(orphan.inode);
+  EraseEntry(orphan.inode, /*is_last=*/false);
   room_freed_.NotifyAll();
 }
 
-void OrphanQueueWriter::EraseEntry(InodeBlock inode) {
-  const auto entry = entries_.find(inode);
-  CHECK(entry != entries_.end());
-  entries_.erase(entry);
+void OrphanQueueWriter::AddEntries(Transaction& transaction) {
+  for (const InodeBlock orphan : transaction.GetAllocationLog().orphans) {
+    entries_.emplace(orphan,
+                     PendingFrees{EstimateFreedBlocks(transaction, orphan), report_number_});
+  }
+}
+
+void OrphanQueueWriter::EraseEntry(InodeBlock inode, bool is_last) {
+  const auto [begin, end] = entries_.equal_range(inode);
+  CHECK(begin != end);
+  entries_.erase(is_last ? std::prev(end) : begin);
+}
+
+PendingFrees OrphanQueueWriter::SumPendingFrees(
+    const absl::flat_hash_set<BlockNumber>& excluded) const {
+  uint64_t block_count = 0;
+  uint32_t max_age = 0;
+  for (const auto& [inode, frees] : entries_) {
+    if (excluded.contains(inode.block)) {
+      continue;
+    }
+    block_count += frees.block_count;
+    if (frees.block_count == 0 || block_count > UINT32_MAX) {
+      return {};
+    }
+    max_age = std::max(max_age, report_number_ - frees.report_number);
+  }
+  return {static_cast<uint32_t>(block_count), report_number_ - max_age};
 }
 
 size_t OrphanQueueWriter::GetAllocationLogCount() const {
@@ -231,7 +273,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
   reserved_count_ += count;
   // The reclaimer can free an orphan between the commit and the end of the attempt.
   const std::vector<InodeBlock>& orphans = transaction.GetAllocationLog().orphans;
-  entries_.insert(orphans.begin(), orphans.end());
+  AddEntries(transaction);
   const bool has_only_copies = transaction.GetAllocationLog().copy_count == count;
   transaction.OnEnd([this, orphans, has_only_copies](Transaction::AttemptResult result) {
     CHECK(reserved_count_ >= orphans.size());
@@ -242,7 +284,7 @@ Task<Status> OrphanQueueWriter::PrepareCommit(Transaction& transaction) {
       committed_.insert(committed_.end(), orphans.begin(), orphans.end());
     } else {
       for (const InodeBlock orphan : orphans) {
-        EraseEntry(orphan);
+        EraseEntry(orphan, /*is_last=*/true);
       }
     }
     if (GetAllocationLogCount() >= kCheckpointThreshold && mutex_.IsAvailable()) {
@@ -287,10 +329,14 @@ Task<Result<size_t>> OrphanQueueWriter::Append(OrphanSource take_orphans) {
   const auto take_and_count =
       [&](Transaction& transaction) -> Task<Result<std::vector<InodeBlock>>> {
     CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> taken, co_await take_orphans(transaction));
-    entries_.insert(taken.begin(), taken.end());
+    for (const InodeBlock orphan : taken) {
+      entries_.emplace(orphan, PendingFrees());
+    }
     transaction.OnEnd([this, taken](Transaction::AttemptResult result) {
       if (result != Transaction::AttemptResult::kCommitted) {
-        std::ranges::for_each(taken, std::bind_front(&OrphanQueueWriter::EraseEntry, this));
+        for (const InodeBlock orphan : taken) {
+          EraseEntry(orphan, /*is_last=*/true);
+        }
       }
     });
     co_return taken;

@@ -1,7 +1,9 @@
 // The per-slot queue that owns inodes between their last unlink and their reclamation.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "node/space/orphan_scan.h"
 
@@ -53,6 +55,11 @@ class OrphanQueueWriter {
   [[nodiscard]] size_t GetCount() const { return entries_.size(); }
   [[nodiscard]] bool ContainsOrphan(InodeBlock inode) const { return entries_.contains(inode); }
   [[nodiscard]] OrphanAppends GetAppends() const { return appends_; }
+  // Reports that the heartbeat with this Slot::heartbeat_count has been written.
+  void SetReportNumber(uint64_t number) { report_number_ = static_cast<uint32_t>(number); }
+  // Describes the orphans of GetCount, apart from the `excluded` ones.
+  [[nodiscard]] PendingFrees SumPendingFrees(
+      const absl::flat_hash_set<BlockNumber>& excluded) const;
 
  private:
   [[nodiscard]] size_t GetAllocationLogCount() const;
@@ -62,7 +69,9 @@ class OrphanQueueWriter {
   // The queue record that the next checkpoint tries first.
   [[nodiscard]] uint32_t GetCursor() const;
   void TrackEntry(const QueuedOrphan& orphan);
-  void EraseEntry(InodeBlock inode);
+  void AddEntries(Transaction& transaction);
+  // A block can have two entries if its first orphan has been freed. The earlier comes first.
+  void EraseEntry(InodeBlock inode, bool is_last);
 
   TransactionRunner& runner_;
   const SlotIndex slot_;
@@ -70,7 +79,7 @@ class OrphanQueueWriter {
   // The queue's capacity bounds these three.
   std::vector<QueuedOrphan> queued_;
   std::vector<InodeBlock> committed_;
-  absl::btree_multiset<InodeBlock> entries_;
+  absl::btree_multimap<InodeBlock, PendingFrees> entries_;
   // The record and the inode of each entry, from its checkpoint to its Remove. A peer may have
   // taken it already, and a new orphan in the same block and record would inherit its grace period.
   absl::btree_multiset<std::pair<uint32_t, InodeBlock>> tracked_entries_;
@@ -82,6 +91,7 @@ class OrphanQueueWriter {
   size_t reserved_count_ = 0;
   // An orphan other than a copy has been committed since the last checkpoint began.
   bool has_unlinked_orphan_ = false;
+  uint32_t report_number_ = 0;
   OrphanAppends appends_ = kNoOrphanAppends;
   // Held during a checkpoint.
   Semaphore mutex_;

@@ -36,6 +36,8 @@ class Reclaimer {
 
   // The orphans of this node's queue that are neither open nor damaged.
   [[nodiscard]] size_t GetBacklog() const;
+  // Describes the orphans of GetBacklog.
+  [[nodiscard]] PendingFrees GetPendingFrees() const;
   [[nodiscard]] size_t GetOpenCount() const { return open_count_; }
   RemovedTrees& GetRemovedTrees() { return removed_trees_; }
   // See DeferredOrphans.
@@ -107,6 +109,7 @@ class Reclaimer {
   // Orphans whose release has met damage, until the next retry.
   std::vector<QueuedOrphan> damaged_;
   // The open orphans of this node's queue.
+  absl::flat_hash_set<BlockNumber> open_blocks_;
   size_t open_count_ = 0;
   ReleaseBatchPolicy batch_policy_;
 };

@@ -28,6 +28,11 @@ uint64_t ReservationTracker::GetShortfall() const {
   return demand - std::min(demand, GetUnreservedCount());
 }
 
+uint64_t ReservationTracker::GetMinShortfall() const {
+  const uint64_t demand = demands_.empty() ? 0 : *demands_.begin();
+  return demand <= kNodeReserveSize ? 0 : demand - std::min(demand, GetUnreservedCount());
+}
+
 ReservationTracker::Demand ReservationTracker::AddDemand(uint64_t block_count,
                                                          ReserveAccess reserve_access) {
   return demands_.insert(block_count +

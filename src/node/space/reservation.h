@@ -45,6 +45,8 @@ class ReservationTracker {
   [[nodiscard]] bool HasDemands() const { return !demands_.empty(); }
   // How many blocks the pool lacks for the largest demand.
   [[nodiscard]] uint64_t GetShortfall() const;
+  // Likewise for the smallest one, or 0 if that may be a commit's.
+  [[nodiscard]] uint64_t GetMinShortfall() const;
 
   [[nodiscard]] uint64_t GetReplacementCount() const { return replacement_count_; }
   void AdjustReplacementCount(int64_t difference);

@@ -27,8 +27,11 @@ SpaceSummary SummarizeSpace(const SlotTable& table, const Superblock& superblock
     if (index == own_slot) {
       summary.own_pool_block_count = slot.pool_block_count;
     }
-    if (slot.state == SlotState::kLive || slot.state == SlotState::kRecovering) {
-      summary.has_pending_frees |= slot.orphan_count > 0 || slot.state == SlotState::kRecovering;
+    const bool has_orphans = slot.state == SlotState::kLive && slot.orphan_count > 0;
+    if (has_orphans && slot.pending_frees.block_count > 0) {
+      summary.pending_frees[index] = slot.pending_frees;
+    } else if (has_orphans || slot.state == SlotState::kRecovering) {
+      summary.has_unknown_frees = true;
     }
   }
   summary.usage = totals.usage;

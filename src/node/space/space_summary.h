@@ -16,8 +16,10 @@ struct SpaceSummary {
   uint64_t pool_block_count = 0;
   // The part of `pool_block_count` that this node's last heartbeat has reported.
   uint64_t own_pool_block_count = 0;
-  // Whether a live node's orphans or a recovery will free blocks without anybody's help.
-  bool has_pending_frees = false;
+  // Both are for the blocks that a live node's orphans or a recovery will free without anybody's
+  // help. The second has the slots that report their number, by slot index.
+  bool has_unknown_frees = false;
+  std::map<SlotIndex, PendingFrees> pending_frees;
   // Slot::orphan_count of the slots with orphans and without a node, by slot index. The counts
   // include files that are still open.
   std::map<SlotIndex, uint32_t> ownerless_queues;

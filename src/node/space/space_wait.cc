@@ -17,13 +17,17 @@ Task<Result<SpaceSummary>> SpaceWait::Poll() {
   if (!grace_period_ || membership_.HasMembershipChanged(*grace_period_)) {
     ownerless_queues_ = FindOwnerlessQueues(membership_.GetTable());
     grace_period_ = co_await membership_.StartGracePeriod();
+    for (const SlotIndex index : membership_.GetTable().GetIndexes()) {
+      start_report_numbers_[index] = membership_.GetTable()[index].value.heartbeat_count;
+    }
   }
   // Evaluated before the read, because `summary` must be more recent than the end of
   // `grace_period_`. An unresponsive node may have freed blocks since its last heartbeat.
   const bool has_grace_period_ended = grace_period_ && membership_.HasEnded(*grace_period_);
   CO_ASSIGN_OR_RETURN(SpaceSummary summary, co_await monitor_.ReadSummary());
   used_block_count_ = summary.usage.block_count;
-  is_final_ = has_grace_period_ended && !summary.has_pending_frees;
+  deficit_ = std::max<uint64_t>(get_deficit_(summary), 1);
+  is_final_ = has_grace_period_ended && !MayCoverDeficit(summary);
   // A collector can lower a queue's count before it reports its usage, which takes a grace period.
   if (summary.ownerless_queues != ownerless_queues_) {
     CountBranch("allocator.grace_period_restarted_for_ownerless_queue");
@@ -54,13 +58,25 @@ Task<Status> SpaceWait::CheckCanContinue() {
   co_return Status();
 }
 
+bool SpaceWait::MayCoverDeficit(const SpaceSummary& summary) const {
+  uint64_t block_count = std::max<int64_t>(used_block_count_ - summary.usage.block_count, 0);
+  for (const auto& [slot, frees] : summary.pending_frees) {
+    // An open orphan can outgrow its estimate, so those from before this wait must have been freed.
+    if (static_cast<int32_t>(frees.report_number - start_report_numbers_.at(slot)) <= 0) {
+      return true;
+    }
+    block_count += frees.block_count;
+  }
+  return summary.has_unknown_frees || block_count >= deficit_;
+}
+
 Task<Result<bool>> SpaceWait::IsStillFull() {
   const Volume& volume = runner_.GetVolume();
   const Instant start = volume.GetRuntime().Now();
   CO_ASSIGN_OR_RETURN(const SpaceSummary summary, co_await monitor_.ReadSummary());
   // After a takeover, the summary counts this incarnation's usage twice.
   CO_RETURN_IF_ERROR(co_await runner_.ConfirmJournal());
-  co_return !summary.has_pending_frees && summary.usage.block_count >= used_block_count_ &&
+  co_return !MayCoverDeficit(summary) &&
       volume.GetRuntime().Now() - start <= volume.GetSuperblock().GetHeartbeatInterval();
 }
 

@@ -8,6 +8,17 @@
 `fallocate`, a published group of files, and a large published file, whose writes run as root.
 
 **Fix.** A write near the reserve first commits the node's buffered writes, and the other paths are checked. The same stream now leaves 58 MB of 58 MB.
-Peers' buffered writes remain invisible, which the known issues say.
 
 **Test.** `RootReserveTest.BufferedWritesLeaveTheReserve` and `EveryKindOfAllocationIsChecked`.
+
+## Several nodes
+
+A node still learnt of its peers' writes only from their heartbeats. Near the reserve it now reads their journals, which have the committed usage, after each
+allowance of reserve / 16*N*, and commits its own writes first.
+
+An allowance that is a share of the remaining space would need fewer reads. But an idle node would keep its large share while the others use up that space.
+The reads start only 4 GB above the reserve, since 256 nodes would otherwise read 65,000 journals a second for much longer.
+
+**Tests.** `RootReserveTest.WritersOnTwoNodesLeaveTheReserve`, and case 2201. Its heartbeat interval is now 3 s instead of 30 s, because `ENOSPC` takes a grace period.
+
+**Cost.** Within those 4 GB, users other than root pay one read per peer for each allowance, and at least one per heartbeat interval.

@@ -1,4 +1,4 @@
-# Bugs 3120, 3121, 2205 and 2201: what remains open in quotas
+# Bugs 3120, 3121 and 2205: what remains open in quotas
 
 **Found by** the model that fixed the other bugs of quotas, by reading the code (3120, 3121), and by independent model testers (the others).
 
@@ -9,4 +9,3 @@ None of these loses data. No fix below was built.
 | 3120 | A file with links in two projects grows while one is charged, and the unlink there moves it to the other beyond its limit. | A file is charged to one project, and an unlink is never refused. | [No rule that the inode can support](bug-3120-files-without-a-project.md#links-in-two-projects) ends it. | case 3120 |
 | 3121 | A file with three links loses its last one in the charged project, whose next recount omits it. It counts nowhere until a link changes, or another project's recount finds it. | An inode does not list its directories. | A flag for links in several projects would change the format. | case 3121 |
 | 2205 | A node ends while it charges the linked files of a deleted project or a moved directory to the volume's own project, which is not counted. They stay charged to the old id. | The walk has no stored request. | A request would make the whole volume counted. | none: 3121 shows the resulting state |
-| 2201 | Users on several nodes together take root's reserve of a small volume. | A node learns of its peers' writes only through heartbeats. | Counting the peers' pools does not help, since heartbeats report them too. It needs an allowance per heartbeat, as quotas have. | case 2201 |

@@ -1,4 +1,4 @@
-"""Users on two nodes write between two heartbeats, and together take root's reserve."""
+"""Users on two nodes write between two heartbeats, and must leave root's reserve."""
 
 import os
 
@@ -17,10 +17,10 @@ def get_free_bytes(root):
     return status.f_bfree * status.f_frsize
 
 
-@register_case(wrong_result=r"\d+ bytes of root's reserve are left")
+@register_case()
 def check_reserve_is_only_for_root(cluster):
-    # The reserve has 26 MB, and a heartbeat interval is 30 s.
-    (root,) = cluster.start_nodes("filler", size="1300M", lease_seconds=600)
+    # The reserve has 26 MB, and a heartbeat interval is 3 s.
+    (root,) = cluster.start_nodes("filler", size="1300M", lease_seconds=60)
     os.chmod(root, 0o777)
     with open(f"{root}/filler", "wb", buffering=0) as file:
         file.writelines([bytes(1 << 20)] * ((get_free_bytes(root) - 50_000_000) >> 20))

@@ -11,6 +11,11 @@
 namespace diskbound {
 namespace {
 
+// Closer to the reserve than this, a node reads its peers' journals.
+constexpr uint64_t kMarginBlockCount = 4'000'000'000 / kBlockSize;
+// The allowances of all nodes add up to this fraction of the reserve.
+constexpr uint64_t kAllowancesPerReserve = 16;
+
 // Returns how many available blocks `caller` needs in order to use `block_count`, or nothing if
 // the check can be omitted.
 std::optional<uint64_t> GetRequiredBlockCount(Node& node, Session& session,
@@ -112,6 +117,63 @@ Task<Status> WaitForAvailableBlocks(Session& session, uint64_t block_count) {
   co_return results.first;
 }
 
+uint64_t CountPeers(Session& session) {
+  return std::max<uint64_t>(session.GetMembership().GetLiveCount(), 1) - 1;
+}
+
+// Whether the peers' heartbeats are recent enough to show that `required_count` blocks are
+// available.
+bool IsSummarySufficient(Session& session, uint64_t required_count) {
+  return CountPeers(session) == 0 || session.GetAllocator().GetSummary().available_block_count >
+                                         required_count + kMarginBlockCount;
+}
+
+bool HasAllowance(const Node& node, uint64_t block_count) {
+  return node.volume.GetRuntime().Now() < node.reserve_allowance.end_time &&
+         block_count <= node.reserve_allowance.block_count;
+}
+
+// Returns the available blocks, less what peers have committed since their last heartbeats.
+Task<Result<uint64_t>> ReadAvailableCount(Session& session) {
+  constexpr size_t kMaxReadCount = 64;
+  auto count = static_cast<int64_t>(session.GetAllocator().GetSummary().available_block_count);
+  std::vector<std::pair<Incarnation, int64_t>> reports;
+  for (const SlotEntry& slot : session.GetMembership().GetTable()) {
+    if (IsLive(slot) && slot.value.incarnation != session.GetIncarnation()) {
+      reports.emplace_back(slot.value.incarnation, slot.value.usage.block_count);
+    }
+  }
+  const auto read_peer = [&](const std::pair<Incarnation, int64_t>& report) -> Task<Status> {
+    const auto journal = co_await session.GetReader().ReadJournal(report.first);
+    count -= journal ? journal->value.usage.block_count - report.second : 0;
+    co_return IsDamage(journal) ? Status() : journal.map([](const auto&) {});
+  };
+  CO_RETURN_IF_ERROR(co_await ForEachConcurrently(reports, kMaxReadCount, read_peer));
+  co_return std::max<int64_t>(count, 0);
+}
+
+// Takes `block_count` blocks from the node's allowance, which it renews if necessary. Returns false
+// if fewer than `required_count` blocks are available.
+Task<Result<bool>> TakeAllowance(Node& node, Session& session, uint64_t block_count,
+                                 uint64_t required_count) {
+  ReserveAllowance& allowance = node.reserve_allowance;
+  const Semaphore::Permit permit =
+      HasAllowance(node, block_count) ? nullptr : co_await allowance.mutex.Acquire();
+  if (HasAllowance(node, block_count)) {
+    allowance.block_count -= block_count;
+    co_return true;
+  }
+  CO_RETURN_IF_ERROR((co_await GetCallContext()).CheckNotCancelled());
+  CountBranch("root_reserve.journals_read");
+  CO_ASSIGN_OR_RETURN(const uint64_t available_count, co_await ReadAvailableCount(session));
+  const uint64_t share = GetRootReserveSize(session.GetAllocator().GetCapacity()) /
+                         kAllowancesPerReserve / (CountPeers(session) + 1);
+  allowance.block_count =
+      std::min(share, available_count - std::min(available_count, required_count));
+  allowance.end_time = node.volume.GetRuntime().Now() + node.volume.GetTiming().heartbeat_interval;
+  co_return available_count >= required_count;
+}
+
 }  // namespace
 
 uint64_t GetRootReserveSize(uint64_t capacity) {
@@ -125,12 +187,21 @@ uint64_t GetRootReserveSize(uint64_t capacity) {
 
 Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
                               uint64_t block_count) {
-  const std::optional<uint64_t> required_count = FindShortage(node, session, caller, block_count);
-  if (!required_count) {
-    co_return Status();
+  const std::optional<uint64_t> required_count =
+      GetRequiredBlockCount(node, session, caller, block_count);
+  while (required_count) {
+    bool has_space = session.GetAllocator().GetSummary().available_block_count >= *required_count;
+    if (has_space && !IsSummarySufficient(session, *required_count)) {
+      CO_ASSIGN_OR_RETURN(has_space,
+                          co_await TakeAllowance(node, session, block_count, *required_count));
+    }
+    if (has_space || HasCapability(caller, CAP_SYS_RESOURCE)) {
+      break;
+    }
+    // A deferral releases the kernel's lock of the directory, in which root can still create files.
+    CO_RETURN_IF_ERROR(co_await WaitForPeer(WaitForAvailableBlocks(session, *required_count)));
   }
-  // A deferral releases the kernel's lock of the directory, in which root can still create files.
-  co_return co_await WaitForPeer(WaitForAvailableBlocks(session, *required_count));
+  co_return Status();
 }
 
 Task<Status> CheckRootReserveForCommit(Node& node, Session& session, Transaction& transaction) {
@@ -158,12 +229,15 @@ Task<Status> CheckRootReserveForWrite(Node& node, Session& session, const Creden
     co_return Status();
   }
   const uint64_t available_count = session.GetAllocator().GetSummary().available_block_count;
-  // Buffered writes have their blocks in the pool.
-  if (available_count >= *required_count + session.GetAllocator().GetPoolSize()) {
-    co_return Status();
-  }
   const uint64_t buffered_count = node.locks.GetBufferedBlocks().GetAddedCount();
-  if (available_count < *required_count + buffered_count &&
+  // No node sees the buffered writes of another, so near the reserve each commits them before it
+  // takes another allowance.
+  constexpr uint64_t kPeerBufferBlockCount = (256 << 20) / kBlockSize;
+  const uint64_t peer_block_count =
+      IsSummarySufficient(session, *required_count) || HasAllowance(node, block_count)
+          ? 0
+          : CountPeers(session) * kPeerBufferBlockCount;
+  if (buffered_count > 0 && available_count < *required_count + buffered_count + peer_block_count &&
       !HasCapability(caller, CAP_SYS_RESOURCE)) {
     CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(node, session, {WriteSelection::Kind::kAll}));
   }

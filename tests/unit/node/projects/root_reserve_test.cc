@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "base/concurrency.h"
 #include "support/scenario_support.h"
 
 namespace diskbound {
@@ -82,6 +85,33 @@ TEST_F(RootReserveTest, BufferedWritesLeaveTheReserve) {
   ASSERT_OK(Run(node_.Sync(file.handle)));
   node_.Release(file.handle);
   EXPECT_NEAR(GetSpace().available_block_count, reserve, 1.0 * kMaxTransferSize / kBlockSize);
+}
+
+// Bug 2201.
+TEST_F(RootReserveTest, WritersOnTwoNodesLeaveTheReserve) {
+  SimulatedDevice peer_device(lun_, process_, "peer");
+  Filesystem peer(process_, peer_device, process_, "peer");
+  const absl::Cleanup end_tasks = [&] { process_.Crash(); };
+  ASSERT_OK(Run(peer.Mount()));
+  const uint64_t reserve = GetSpace().root_block_count;
+  SetAvailableBlockCount(2 * reserve);
+  const auto fill_volume = [&](Filesystem* node) -> Task<Status> {
+    const EntryName entry = {directory_, node == &peer ? "second" : "first"};
+    CO_ASSIGN_OR_RETURN(const OpenedFile file, co_await node->Create(user_, entry, 0644, O_WRONLY));
+    Status status;
+    while (status) {
+      status = co_await node->Write(user_, file.handle, std::nullopt, data_);
+    }
+    EXPECT_TRUE(HasErrorCode(status, ENOSPC));
+    status = co_await node->Sync(file.handle);
+    node->Release(file.handle);
+    co_return status;
+  };
+  const std::vector<Filesystem*> nodes = {&node_, &peer};
+  ASSERT_OK(Run(ForEachConcurrently(nodes, nodes.size(), fill_volume)));
+  world_.RunFor(kLeasePeriod / 4);
+  EXPECT_NEAR(GetSpace().available_block_count, reserve,
+              reserve / 16.0 + 2.0 * data_.size() / kBlockSize);
 }
 
 TEST_F(RootReserveTest, EveryKindOfAllocationIsChecked) {

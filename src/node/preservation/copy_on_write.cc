@@ -36,6 +36,23 @@ bool ChangesDirectoryRecord(const RecordChange& change) {
          change.GetOldBody() != change.GetNewBody();
 }
 
+// Returns the epoch from which snapshots cannot tell the values of `change` apart. The change
+// belongs to `epoch`, and satisfies ChangesDirectoryRecord.
+uint32_t GetDifferenceEnd(const RecordChange& change, uint32_t epoch) {
+  if (!change.changed->Is<Tombstone>() || IsSeal(change.GetNewBody())) {
+    return epoch;
+  }
+  const std::optional<LeafBucket> leaf = DecodeBody<LeafBucket>(change.GetOldBody());
+  if (!leaf || !leaf->entries.empty()) {
+    return epoch;
+  }
+  uint32_t end_epoch = 0;
+  for (const DirectoryEntry& entry : leaf->removed_entries) {
+    end_epoch = std::max(end_epoch, GetRemovalEpoch(entry));
+  }
+  return end_epoch;
+}
+
 // The work of PreserveVersions in one attempt.
 class CopyPlan {
  public:
@@ -108,7 +125,10 @@ class CopyPlan {
                                                                 : change.owner;
       CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
                           co_await coverage_.ResolveDirectory(directory));
-      AddIfCovered({change, directory, membership, original.tag.epoch});
+      if (coverage_.FindNewestEpoch(membership, original.tag.epoch,
+                                    GetDifferenceEnd(change, epoch_))) {
+        copies_.push_back({change, directory, membership, original.tag.epoch});
+      }
     }
     co_return Status();
   }

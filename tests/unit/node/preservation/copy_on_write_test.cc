@@ -209,6 +209,26 @@ TEST_P(CopyOnWriteTest, UnlinksWorkOnAFullVolume) {
   EXPECT_EQ(WriteFiles("p", 100).size(), 100);
 }
 
+// Bug 2145.
+TEST_P(CopyOnWriteTest, DirectoryIsRemovedOnAFullVolumeOnceNoSnapshotNeedsItsRemovedEntries) {
+  MakeDirectories({"p/d"});
+  WriteFile("p/d/file", "data");
+  TakeSnapshot("p", "before");
+  FillVolume();
+  RemoveFile("p/d/file");
+  EXPECT_EQ(RunForErrno(first_.RemoveDirectory(root_, GetEntry("p/d"))), ENOSPC);
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/before/d"), (Tree{{"file", "data"}}));
+  RemoveFile("filler");
+  ASSERT_EQ(DeleteSnapshot("p", "before"), 0);
+  WaitForReclamation();
+  TakeSnapshot("p", "after");
+  FillVolume();
+  EXPECT_EQ(RunForErrno(first_.RemoveDirectory(root_, GetEntry("p/d"))), 0);
+  WaitForReclamation();
+  EXPECT_EQ(ReadSnapshotTree("p/.snapshots/after"), (Tree{{"d/", "directory"}}));
+  CheckVolume();
+}
+
 TEST_P(CopyOnWriteTest, LaterSnapshotLacksEntriesThatAFullVolumeKept) {
   const Tree tree = WriteFiles("p", 2);
   TakeSnapshot("p", "before");

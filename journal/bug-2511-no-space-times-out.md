@@ -30,6 +30,6 @@ The wait now continues unless the free blocks can cover the shortfall.
 **What remains.** A removed tree, and a node of 0.4.0, report no estimate. A peer that keeps freeing and taking as much as the call lacks still makes it wait, which is
 right as long as the call may win those blocks.
 
-**Tests.** Case 2511, and `PendingFreesTest` with a mutant.
+**Tests.** Case 2511, whose `enospc_beside_tree_removals` is an expected failure, and `PendingFreesTest` with a mutant.
 
 **Cost.** 8 bytes in the slot under urgent pressure, 8 bytes of memory per orphan, and one more decode of the inode per unlink.

@@ -11,6 +11,8 @@ reused its count. The tree is now counted again then.
 
 **Cost.** Such a rename waits for the writers, and for the takeover of a dead one.
 
-**Remainder,** by reading. What a peer writes between the count of its file and the rename's cut is not checked.
+**Remainder.** What any node writes between the count of its file and the rename's cut is not checked. The writer has been admitted by the source project, and an
+accepted write is never refused. A second count only moves that interval. To end it, the rename would have to stop all changes below the directory on every node, which
+no record of format 3 can ask for. `3164.quota_limits_writes_during_rename` is an expected failure.
 
 **Tests.** Case 3164, and `QuotaAdmissionTest.MovedDirectoryBringsTheBufferedWritesOfAPeer` with its mutant.

@@ -72,7 +72,7 @@ class RecordChecker:
     def has_fault(self, node, start, end):
         """A takeover that a fault has started can complete after the fault's end."""
         return any(
-            (fault["node"] == node or fault["fault"] in ARRAY_FAULTS)
+            (fault["node"] == node or ARRAY_FAULTS & set(fault["fault"].split("+")))
             and fault["start"] <= end
             and start <= fault["end"] + min(self.lease_seconds, 8)
             for fault in self.events["fault"]

@@ -19,3 +19,7 @@ a damaged ancestor and the damaged journal of a slot's previous owner. The known
 
 **Later.** Each dropped change and each incomplete count now [requests a recount](recount-requests.md), and the simulator omits no comparison
 (`RecountRequestTest.AncestorIsUnreadableDuringAWrite` and `IncompleteCountIsRepeated`).
+
+**Still open.** A request that a full volume or a damaged catalog cannot take stays in memory, and ends with its node. It cannot precede the change, since a deletion must
+not wait for the blocks of a catalog page. A flag in the slot, which a recovery turns into a request for every project, would shrink the loss to one heartbeat
+interval. That is the fix to try, and was not built.

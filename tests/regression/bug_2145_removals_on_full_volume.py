@@ -24,7 +24,9 @@ def take_all_blocks(root):
 
 def fill_beside_snapshot(cluster, file_count):
     """Returns the mount point, whose directory `p/d` has `file_count` files in the snapshot `old`."""
-    (root,) = cluster.start_nodes("node", size="200M", mkfs_arguments=("--slots", 16))
+    (root,) = cluster.start_nodes(
+        "node", size="200M", lease_seconds=20, mkfs_arguments=("--slots", 16)
+    )
     os.makedirs(f"{root}/p/d")
     run_diskbound(cluster, "project", "create", f"{root}/p")
     for index in range(file_count):

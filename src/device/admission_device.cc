@@ -87,6 +87,7 @@ Task<IoStatus> AdmissionDevice::SplitAndExecute(CommandClass& command_class, Com
 
 Task<IoStatus> AdmissionDevice::ExecutePart(CommandClass& command_class, Command command,
                                             bool is_bulk) {
+  StallDetector::TrackedCommand tracked(stalls_, command);
   Ticket ticket(runtime_, command_class, command.GetSize());
   command_class.queues[is_bulk ? 1 : 0].push_back(ticket);
   AdmitWaiters(command_class);
@@ -99,10 +100,12 @@ Task<IoStatus> AdmissionDevice::ExecutePart(CommandClass& command_class, Command
   }
   const Instant send_time = runtime_.Now();
   const uint64_t sequence = command_class.jitter.RecordSend(send_time);
+  tracked.RecordSend(send_time);
   const IoStatus status = co_await device_.Execute(command);
+  const Instant now = runtime_.Now();
+  tracked.RecordCompletion(status, now);
   if (status == IoStatus::kOk || status == IoStatus::kMiscompare) {
     ++command_class.answer_count;
-    const Instant now = runtime_.Now();
     command_class.jitter.RecordCompletion(sequence, now);
     command_class.window.SetJitter(command_class.jitter.GetJitter());
     command_class.window.AddSample(command.GetSize(), send_time, now);

@@ -8,6 +8,7 @@
 #include "device/block_device.h"
 #include "device/congestion_window.h"
 #include "device/jitter_estimator.h"
+#include "device/stall_detector.h"
 
 namespace diskbound {
 
@@ -25,6 +26,9 @@ class AdmissionDevice final : public BlockDevice {
   [[nodiscard]] uint64_t GetLunId() const override { return device_.GetLunId(); }
   [[nodiscard]] Duration GetFailoverTimeout() const override {
     return device_.GetFailoverTimeout();
+  }
+  std::optional<Instant> FindStallStart(Duration max_retry_delay) override {
+    return stalls_.FindStallStart(runtime_.Now(), max_retry_delay);
   }
   [[nodiscard]] uint32_t GetDeferredErrorCount() const override {
     return device_.GetDeferredErrorCount();
@@ -102,6 +106,7 @@ class AdmissionDevice final : public BlockDevice {
   std::map<std::pair<Priority, Command::Kind>, CommandClass> classes_;
   CommandClass* data_writes_;
   WaitQueue write_completed_;
+  StallDetector stalls_;
   size_t node_count_ = 1;
 };
 

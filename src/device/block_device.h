@@ -85,6 +85,11 @@ class BlockDevice {
   [[nodiscard]] virtual uint64_t GetLunId() const { return 0; }
   // For how long a healthy device may leave commands unanswered, as during a controller failover.
   [[nodiscard]] virtual std::chrono::nanoseconds GetFailoverTimeout() const { return {}; }
+  // See StallDetector. It ignores heartbeats, and only AdmissionDevice has one.
+  virtual std::optional<std::chrono::nanoseconds> FindStallStart(
+      std::chrono::nanoseconds /*max_retry_delay*/) {
+    return std::nullopt;
+  }
   // How often the device has reported the loss of a write that it had acknowledged, to any host.
   [[nodiscard]] virtual uint32_t GetDeferredErrorCount() const { return 0; }
   // The largest Command::unmap_sector_count, or 0 if the device does not support kUnmap.

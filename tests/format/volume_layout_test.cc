@@ -97,10 +97,11 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
                .call_counter_state = CallCounterState::kNoPerfEvents,
                .orphan_appends = {UINT32_MAX, UINT64_MAX},
                .move_number = UINT32_MAX,
-               .pending_frees = {UINT32_MAX, UINT32_MAX}};
+               .pending_frees = {UINT32_MAX, UINT32_MAX},
+               .blocking_incarnation = Incarnation(UINT32_MAX)};
   slot.open_inodes.resize(Slot::kMaxOpenInodeCount);
-  EXPECT_EQ(MeasureEncoding(slot), 461);
-  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 461);
+  EXPECT_EQ(MeasureEncoding(slot), 465);
+  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 465);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EXPECT_EQ(MeasureEncoding(EpochRecord{.tree_removal_state = TreeRemovalState::kEnabled}), 15);

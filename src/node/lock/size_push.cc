@@ -38,11 +38,14 @@ Task<> PushSizeAfterDelay(Session& session, std::shared_ptr<File> file) {
 
 // A call that has taken effect cannot report a timeout, which would promise that it had none.
 Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file, SizeRecall recall) {
-  const CallContext& call = co_await GetCallContext();
+  CallContext& call = co_await GetCallContext();
+  if (call.MayHaveEffect()) {
+    call.unretryable_start_time = session.GetVolume().GetRuntime().Now();
+  }
   Status status;
   do {
     status = co_await RecallSizeKey(session, file, recall);
-  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.MayHaveEffect() &&
+  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.unretryable_start_time &&
            !call.IsCancelled());
   co_return status;
 }

@@ -10,3 +10,15 @@
   while two peers failed in turn.
 - **Expected failures.** `PeerWaitTest.OpenBugRepeatedRenameRestartsItsTimeout`, and `713.lock_of_dead_node` for a single wait. A shared timeout was not built:
   the repetition would then fail before the second peer's takeover.
+
+## One deadline per system call
+
+- **Fix.** A deferred wait and the kernel's repetition of the call continue the first request's timer. A wait for a recall or a write lock fails once the call has lasted a lease period
+  and that wait a fifth of one (`Backoff::WaitWithinCallDeadline`). A call that may have an effect is exempt. So is the wait for a write lock
+  after a turn in its queue: the deadline broke the order of arrival (`WriteLockQueueTest`).
+- **Rejected.** A plain limit of one lease period would also fail calls that make progress: on a slow LUN, or in a long queue of healthy nodes.
+- **Tests.** `PeerWaitTest.RepeatedRenameKeepsItsDeadline` was the expected failure. `PeerWaitTest.SecondFailedPeerDoesNotRestartTheTimeout` has no deferral.
+- **Replaced test.** `SizePushTimeoutTest.AllocationOutwaitsThreeSlowRecalls` required a success after 51 s, which the brief forbids. `SlowRecallsBeforeTheCommitShareOneLeasePeriod` requires
+  `ETIMEDOUT` without an effect for the same delays, and `PushAfterTheCommitOutlastsEveryTimeout` a success after a longer wait that follows the commit.
+- **Cost.** A call that meets a second failed peer gives `ETIMEDOUT`, where it could succeed after 32 s.
+- **Still open.** Many short waits can add up to two lease periods, and the takeover of [713](bug-713-long-waits-and-shared-claims.md) stays late.

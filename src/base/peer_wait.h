@@ -22,6 +22,8 @@ struct CallWaiter {
   // Whether a call that is blocked in WaitForPeer fails with kDeferred and sets `deferred_wait`.
   bool may_defer = false;
   DeferredWait deferred_wait;
+  // Set with `deferred_wait`. The repetition of the call uses it as CallContext::request_timer.
+  std::shared_ptr<const WaitTimer> deferred_timer;
 };
 
 // The WaitForPeer calls of one call that may be deferred.

@@ -121,6 +121,8 @@ struct Timing {
   // Calls and tools.
   // The limit of all of a call's waits for peers together.
   Duration max_call_time = lease_period * 2;
+  // A call that has lasted a lease period waits only this long for any further peer.
+  Duration max_overdue_wait_time = lease_period - takeover_delay;
   Duration command_timeout = lease_period * 3 / 4;
   Duration tool_poll_interval = heartbeat_interval / 2;
 };

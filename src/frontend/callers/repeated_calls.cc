@@ -30,23 +30,30 @@ Task<Status> RepeatedCalls::RunChange(pid_t thread_id, const EntryName& subject,
   constexpr Duration kMaxWaitStatusAge = std::chrono::seconds(1);
   const bool may_repeat = MayRepeat(thread_id);
   Status wait_status;
+  std::shared_ptr<const WaitTimer> timer;
   if (const Repetition* const repetition = repetitions_.Find(thread_id)) {
     if (repetition->subject.directory == subject.directory &&
         repetition->subject.name == subject.name &&
         runtime_.Now() - repetition->wait_end_time < kMaxWaitStatusAge) {
       wait_status = repetition->wait_status;
+      timer = repetition->timer;
     }
     repetitions_.Erase(thread_id);
   }
-  CallWaiter& waiter = *(co_await GetCallContext()).waiter;
+  CallContext& request = co_await GetCallContext();
+  CallWaiter& waiter = *request.waiter;
   // If the change blocks again after a failed wait, it returns that failure instead of waiting.
   waiter.may_defer = may_repeat || !wait_status;
+  const WaitTimer* const previous_timer = std::exchange(request.request_timer, timer.get());
   const Status status = co_await change();
+  request.request_timer = previous_timer;
   waiter.may_defer = false;
   DeferredWait wait = std::exchange(waiter.deferred_wait, nullptr);
+  timer = std::exchange(waiter.deferred_timer, nullptr);
   const bool is_deferred = HasErrorKind(status, ErrorKind::kDeferred);
   if (may_repeat && HasErrorCode(status, ESTALE)) {
-    repetitions_.Insert(thread_id, {.subject = subject, .wait = std::move(wait)});
+    repetitions_.Insert(thread_id,
+                        {.subject = subject, .wait = std::move(wait), .timer = std::move(timer)});
   } else if (is_deferred) {
     CHECK(!wait_status);
     co_return wait_status;

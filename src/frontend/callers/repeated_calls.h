@@ -40,6 +40,8 @@ class RepeatedCalls {
   struct Repetition {
     EntryName subject;
     DeferredWait wait;
+    // Has run since the start of the first request.
+    std::shared_ptr<const WaitTimer> timer;
     // The result of `wait`, and the time of its end.
     Status wait_status;
     Instant wait_end_time{};

@@ -208,7 +208,7 @@ Task<Status> RecallHolder(Session& session, Key key, PeerHolder holder) {
       }
       co_await volume.GetRuntime().Sleep(std::min(backoff.GetElapsedTime() / 16, response_time));
     }
-    CO_RETURN_IF_ERROR(co_await backoff.Wait());
+    CO_RETURN_IF_ERROR(co_await backoff.WaitWithinCallDeadline());
   }
 }
 

@@ -34,4 +34,17 @@ Task<Status> Backoff::Wait() {
   co_return (co_await GetCallContext()).CheckNotCancelled();
 }
 
+Task<Status> Backoff::WaitWithinCallDeadline() {
+  const CallContext& call = co_await GetCallContext();
+  const Timing& timing = volume_.GetTiming();
+  // As in Wait, a node that was itself paused gets one retry.
+  if (call.call_timer != nullptr && !call.MayHaveEffect() && !call.unretryable_start_time &&
+      GetElapsedTime() >= timing.max_overdue_wait_time &&
+      call.call_timer->GetElapsedTime() >= timing.lease_period && ++overdue_wait_count_ > 1) {
+    CountBranch("call.deadline_expired");
+    co_return MakeError(ErrorKind::kUnavailable, "the call has waited for a lease period");
+  }
+  co_return co_await Wait();
+}
+
 }  // namespace diskbound

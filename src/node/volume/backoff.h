@@ -45,6 +45,10 @@ class Backoff {
   // lease period, after the I/O timeout, or if the call has been cancelled.
   Task<Status> Wait();
 
+  // Like Wait, for a wait for one peer. It also fails if the current call has lasted a lease period
+  // and can still return a retryable error, once GetElapsedTime() reaches `max_overdue_wait_time`.
+  Task<Status> WaitWithinCallDeadline();
+
   // Records progress, after which the wait may last another lease period.
   void RestartTimeout() { timer_.RestartElapsedTime(); }
   [[nodiscard]] Duration GetElapsedTime() const { return timer_.GetElapsedTime(); }
@@ -55,6 +59,7 @@ class Backoff {
   int max_factor_;
   int factor_ = 1;
   int expired_wait_count_ = 0;
+  int overdue_wait_count_ = 0;
 };
 
 }  // namespace diskbound

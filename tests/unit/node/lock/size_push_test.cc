@@ -27,9 +27,9 @@ class SizePushTimeoutTest : public NodePairTest {
     }
     hooks_.size_delay = 100 * kLeasePeriod;
   }
-  Task<> StallPeerTemporarily(size_t served_count) {
+  Task<> StallPeerTemporarily(size_t served_count, Duration duration = kLeasePeriod * 3 / 2) {
     co_await StallPeer(served_count);
-    co_await process_.Sleep(kLeasePeriod * 3 / 2);
+    co_await process_.Sleep(duration);
     hooks_.size_delay = {};
   }
   template <typename Value>
@@ -57,9 +57,16 @@ TEST_P(SizePushTimeoutTest, ChangesBesideAStalledPeerTimeOutWithoutEffect) {
   EXPECT_EQ(ReadText(second_, "file"), "old");
 }
 
-TEST_P(SizePushTimeoutTest, AllocationOutwaitsThreeSlowRecalls) {
+TEST_P(SizePushTimeoutTest, SlowRecallsBeforeTheCommitShareOneLeasePeriod) {
   ASSERT_OK(Run(first_.PreparePageRead(Run(first_.Open(root_, file_, O_RDONLY)).value(), false)));
   hooks_.size_delay = kLeasePeriod * 17 / 20;
+  ExpectErrorAfterLeasePeriod(second_.Allocate(root_, handle_, {.size = 100}), ETIMEDOUT);
+  hooks_.size_delay = {};
+  EXPECT_EQ(ReadText(second_, "file"), "old");
+}
+
+TEST_P(SizePushTimeoutTest, PushAfterTheCommitOutlastsEveryTimeout) {
+  process_.Spawn(StallPeerTemporarily(1, 3 * kLeasePeriod));
   ASSERT_OK(Run(second_.Allocate(root_, handle_, {.size = 100})));
   EXPECT_EQ(hooks_.sizes[file_], 100);
 }

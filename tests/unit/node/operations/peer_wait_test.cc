@@ -1,8 +1,6 @@
 // Calls that wait: deferral, abandonment and outages without `io_timeout`.
-#include <gtest/gtest-spi.h>
-
 #include "frontend/callers/repeated_calls.h"
-#include "support/node_pair_fixture.h"
+#include "support/key_fixture.h"
 #include "support/run_with_waiter.h"
 
 namespace diskbound {
@@ -66,7 +64,7 @@ TEST_P(PeerWaitTest, RepeatedRenameReturnsTheTimeoutOfItsDeferredWait) {
 }
 
 // Bug 804: the deferred wait succeeds, and the repetition waits for a second stall.
-TEST_P(PeerWaitTest, OpenBugRepeatedRenameRestartsItsTimeout) {
+TEST_P(PeerWaitTest, RepeatedRenameKeepsItsDeadline) {
   const Instant start = world_.Now();
   ASSERT_EQ(SendRename(), ESTALE);
   const auto lookup = world_.Start(process_, HandleLookup());
@@ -78,9 +76,27 @@ TEST_P(PeerWaitTest, OpenBugRepeatedRenameRestartsItsTimeout) {
   InterceptFirst(
       [this](const LunCommand& command, CommandPlan& plan) { plan.is_held = IsCommit(command); });
   EXPECT_EQ(SendRename(), ETIMEDOUT);
-  const Duration duration = world_.Now() - start;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, kLeasePeriod + 1s), "duration");
-  EXPECT_LT(duration, 2 * kLeasePeriod);
+  EXPECT_LT(world_.Now() - start, kLeasePeriod + 1s);
+}
+
+// Bug 713: the truncation waits for the write lock, and then for a recall.
+TEST_P(PeerWaitTest, SecondFailedPeerDoesNotRestartTheTimeout) {
+  Heal();
+  RecordingHooks hooks(process_);
+  hooks.size_delay = 100 * kLeasePeriod;
+  first_.SetCacheHooks(&hooks);
+  ASSERT_OK(Run(first_.Open(root_, file_.attributes.id, O_RDONLY)));
+  ASSERT_OK(Run(Append(first_, file_.handle, "more")));
+  const Instant start = world_.Now();
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (IsCommit(command)) {
+      plan.request_delay = std::max<Duration>(start + kLeasePeriod * 3 / 4 - world_.Now(), 0s);
+    }
+  });
+  const AttributeChanges changes = {.size = 1};
+  EXPECT_EQ(RunForErrno(second_.SetAttributes(root_, file_.attributes.id, changes)), ETIMEDOUT);
+  EXPECT_LT(world_.Now() - start, kLeasePeriod + 1s);
+  process_.Crash();
 }
 
 TEST_P(PeerWaitTest, TimeoutOfADeferredWaitDoesNotFailAnotherChange) {

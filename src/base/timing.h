@@ -123,6 +123,8 @@ struct Timing {
   Duration max_call_time = lease_period * 2;
   // A call that has lasted a lease period waits only this long for any further peer.
   Duration max_overdue_wait_time = lease_period - takeover_delay;
+  // After this long, a create proceeds without a permit.
+  Duration max_admission_wait_time = lease_period / 2;
   Duration command_timeout = lease_period * 3 / 4;
   Duration tool_poll_interval = heartbeat_interval / 2;
 };

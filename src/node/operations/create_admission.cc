@@ -56,9 +56,10 @@ Task<std::shared_ptr<const void>> CreateAdmission::AcquirePermit(
   }
   const CallWaiter* const waiter = (co_await GetCallContext()).waiter;
   const Duration outage_time = volume_.GetOutageTime();
+  const Instant deadline = volume_.GetRuntime().Now() + volume_.GetTiming().max_admission_wait_time;
   while (!co_await permit->admitted.WaitFor(volume_.GetSuperblock().GetHeartbeatInterval())) {
     // During an outage, this wait would add to the call's I/O timeout.
-    if (volume_.GetOutageTime() > outage_time ||
+    if (volume_.GetOutageTime() > outage_time || volume_.GetRuntime().Now() >= deadline ||
         (waiter != nullptr && waiter->is_abandoned && waiter->is_abandoned())) {
       co_return nullptr;
     }

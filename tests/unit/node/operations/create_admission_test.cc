@@ -131,6 +131,15 @@ TEST_P(CreateAdmissionTest, OutageAndFatalSignalEndTheWait) {
   EXPECT_TRUE(world_.RunUntil([&] { return permits.back()->has_value(); }, 4s));
 }
 
+// Bug 3520. The permits are never released, so each pair delays the queue until it expires.
+TEST_P(CreateAdmissionTest, WaitEndsAfterHalfALeasePeriod) {
+  constexpr int kQueueLength = 2000;
+  std::vector<decltype(world_.Start(process_, AdmitCreate("", "")))> permits(kQueueLength);
+  std::ranges::generate(permits, [&] { return world_.Start(process_, AdmitCreate("a", "1.tmp")); });
+  ASSERT_TRUE(world_.RunUntil([&] { return permits.back()->has_value(); }, kLeasePeriod * 11 / 20));
+  EXPECT_EQ(permits.back()->value(), nullptr);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, CreateAdmissionTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

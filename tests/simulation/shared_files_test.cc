@@ -1,4 +1,6 @@
 // The cost of files that many nodes have open, in virtual time. A round trip takes about 1 ms.
+#include <gtest/gtest-spi.h>
+
 #include "support/contention_fixture.h"
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
@@ -223,6 +225,46 @@ TEST_F(SharedFilesTest, VerySlowAppenderIsNotOvertaken) {
   MeasureRate(80s);
   ASSERT_GT(loops[0].success_count, 4);
   EXPECT_LT(total_write_times[0] / kLatency / loops[0].success_count, 20);
+}
+
+// Bug 1527. Each node opens the file, appends and closes it about once a second.
+TEST_F(SharedFilesTest, NodeWithExcessiveLatencyYieldsToOtherAppenders) {
+  constexpr size_t kAppenderCount = 8;
+  ASSERT_NO_FATAL_FAILURE(StartKernels(kAppenderCount, 0));
+  InterceptFirstNode(1s);
+  GetWorld().RunFor(3s);
+  const auto append = [this](Filesystem& node) {
+    return RunWithOpenFile(node, O_WRONLY | O_APPEND, [this, &node](FileHandle handle) {
+      return node.Write(caller, handle, std::nullopt, record);
+    });
+  };
+  for (size_t index = 0; index < kAppenderCount; ++index) {
+    StartLoop(index, [&, index](Filesystem& node, auto) -> Task<Status> {
+      co_await GetRuntime(index).Sleep(Duration(GetRuntime(index).GenerateRandom(2s / 1ns)));
+      co_return co_await append(node);
+    });
+  }
+  StopLoopsAfter(75s);
+  for (size_t index = 1; index < kAppenderCount; ++index) {
+    EXPECT_EQ(loops[index].error_count, 0);
+    EXPECT_LT(loops[index].max_step_time, 3s);
+  }
+  EXPECT_THAT(RunTask(0, append(GetFilesystem(0))), Succeeds());
+}
+
+// An expected failure of bug 1527: the slow node has opened the file earlier.
+TEST_F(SharedFilesTest, OpenBugOpenDescriptorOfSlowNodeDelaysAppenders) {
+  constexpr size_t kAppenderCount = 3;
+  ASSERT_NO_FATAL_FAILURE(StartKernels(kAppenderCount, 0));
+  for (size_t index = 0; index < kAppenderCount; ++index) {
+    StartLoop(index, [this, handle = OpenFile(index, O_WRONLY | O_APPEND)](Filesystem& node, auto) {
+      return node.Write(caller, handle, std::nullopt, record);
+    });
+  }
+  InterceptFirstNode(1s);
+  StopLoopsAfter(40s);
+  const Duration max_time = std::max(loops[1].max_step_time, loops[2].max_step_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_time, cluster->GetLeasePeriod()), "max_time");
 }
 
 // Bugs 1521 and 1523. Node 0 appends, and the other nodes have the file open for reading.

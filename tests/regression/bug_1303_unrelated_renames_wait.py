@@ -9,8 +9,8 @@ from framework import CaseSkipped
 from harness import expect_true, get_outcome, register_case, write_file
 
 
-def create_queue(cluster):
-    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+def create_queue(cluster, mount_options=""):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20, mount_options=mount_options)
     for name in "queue", "done", "private_source", "private_target":
         os.mkdir(f"{node}/{name}")
     write_file(f"{node}/private_source/file", b"data")
@@ -50,9 +50,9 @@ def check_rename_after_stale_open(cluster):
     check_unrelated_rename(cluster, worker, "queue/job", "done/job")
 
 
-def lose_rename_race(cluster):
+def lose_rename_race(cluster, mount_options=""):
     """Returns a worker whose deferred rename has given ENOENT, and the target of that rename."""
-    node, peer = create_queue(cluster)
+    node, peer = create_queue(cluster, mount_options)
     for name in "first", "second":
         create_used_directory(f"{peer}/queue/{name}")
     cluster.signal_node("peer", signal.SIGSTOP)
@@ -73,7 +73,14 @@ def check_rename_after_lost_race(cluster):
     check_unrelated_rename(cluster, worker, "queue/second", "done/second")
 
 
-@register_case(wrong_result="the unrelated rename ends before the takeover", is_intermittent=True)
+@register_case()
 def check_rename_to_same_name_after_lost_race(cluster):
+    cluster.require_call_counters()
     worker, target = lose_rename_race(cluster)
+    check_unrelated_rename(cluster, worker, "queue/second", target)
+
+
+@register_case(wrong_result="the unrelated rename ends before the takeover", is_intermittent=True)
+def check_rename_to_same_name_without_call_counters(cluster):
+    worker, target = lose_rename_race(cluster, "call_counters=off")
     check_unrelated_rename(cluster, worker, "queue/second", target)

@@ -245,6 +245,19 @@ void CallTracker::EndCall(pid_t thread_id) {
   }
 }
 
+std::function<bool()> CallTracker::MakeCallEndCheck(pid_t thread_id) const {
+  const auto found = threads_.find(thread_id);
+  const auto start = found != threads_.end() ? found->second.counter->ReadCount() : std::nullopt;
+  if (!start) {
+    return nullptr;
+  }
+  return [weak_counter = std::weak_ptr(found->second.counter), start_count = start->event_count] {
+    const std::shared_ptr<CallCounter> counter = weak_counter.lock();
+    const auto reading = counter ? counter->ReadCount() : std::nullopt;
+    return reading && reading->event_count != start_count;
+  };
+}
+
 Task<bool> CallTracker::IsInPermissionCheck(pid_t thread_id, const TrackedCall& call) {
   std::string stack;
   if (call.counter && call.counter->IsSleeping()) {

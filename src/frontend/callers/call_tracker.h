@@ -54,6 +54,10 @@ class CallTracker {
   // Makes the thread's next request count as the first of a system call.
   void EndCall(pid_t thread_id);
 
+  // Returns a function that is true once the thread is known to have left its current system call.
+  // Returns null if the thread has no counter.
+  [[nodiscard]] std::function<bool()> MakeCallEndCheck(pid_t thread_id) const;
+
   // Whether the thread's current GETATTR is for a permission check. `call` must have paths.
   Task<bool> IsInPermissionCheck(pid_t thread_id, const TrackedCall& call);
 

@@ -2,7 +2,26 @@
 
 namespace diskbound {
 
-bool RepeatedCalls::MayRepeat(pid_t thread_id) { return repetitions_.Find(thread_id) == nullptr; }
+void RepeatedCalls::AddRepetition(pid_t thread_id, Repetition repetition) {
+  repetition.has_call_ended = make_call_end_check_ ? make_call_end_check_(thread_id) : nullptr;
+  repetitions_.Insert(thread_id, std::move(repetition));
+}
+
+RepeatedCalls::Repetition* RepeatedCalls::FindRepetition(pid_t thread_id) {
+  Repetition* const repetition = repetitions_.Find(thread_id);
+  if (repetition == nullptr || !make_call_end_check_) {
+    return repetition;
+  }
+  if (repetition->has_call_ended && repetition->has_call_ended()) {
+    repetitions_.Erase(thread_id);
+    return nullptr;
+  }
+  // A long wait outlasts the thread's counter, which the second path walk then replaces.
+  repetition->has_call_ended = make_call_end_check_(thread_id);
+  return repetition;
+}
+
+bool RepeatedCalls::MayRepeat(pid_t thread_id) { return FindRepetition(thread_id) == nullptr; }
 
 void RepeatedCalls::RecordRepetition(pid_t thread_id) {
   RecordOpenRepetition(thread_id);
@@ -13,7 +32,7 @@ void RepeatedCalls::RecordRepetition(pid_t thread_id) {
 
 void RepeatedCalls::RecordOpenRepetition(pid_t thread_id) {
   if (MayRepeat(thread_id)) {
-    repetitions_.Insert(thread_id, {});
+    AddRepetition(thread_id, {});
   }
 }
 
@@ -52,8 +71,8 @@ Task<Status> RepeatedCalls::RunChange(pid_t thread_id, const EntryName& subject,
   timer = std::exchange(waiter.deferred_timer, nullptr);
   const bool is_deferred = HasErrorKind(status, ErrorKind::kDeferred);
   if (may_repeat && HasErrorCode(status, ESTALE)) {
-    repetitions_.Insert(thread_id,
-                        {.subject = subject, .wait = std::move(wait), .timer = std::move(timer)});
+    AddRepetition(thread_id,
+                  {.subject = subject, .wait = std::move(wait), .timer = std::move(timer)});
   } else if (is_deferred) {
     CHECK(!wait_status);
     co_return wait_status;
@@ -62,7 +81,7 @@ Task<Status> RepeatedCalls::RunChange(pid_t thread_id, const EntryName& subject,
 }
 
 Task<> RepeatedCalls::FinishDeferredWait(pid_t thread_id) {
-  Repetition* const found = repetitions_.Find(thread_id);
+  Repetition* const found = FindRepetition(thread_id);
   if (found == nullptr || !found->wait) {
     co_return;
   }

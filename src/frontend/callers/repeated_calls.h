@@ -17,7 +17,11 @@ namespace diskbound {
 // path walk awaits the end of that wait. journal/calls-wait.md has the alternatives.
 class RepeatedCalls {
  public:
-  explicit RepeatedCalls(Runtime& runtime) : runtime_(runtime) {}
+  // See CallTracker::MakeCallEndCheck.
+  using CallEndCheckFactory = std::function<std::function<bool()>(pid_t)>;
+
+  explicit RepeatedCalls(Runtime& runtime, CallEndCheckFactory make_call_end_check = nullptr)
+      : runtime_(runtime), make_call_end_check_(std::move(make_call_end_check)) {}
 
   // Whether the kernel is known to repeat the thread's system call after ESTALE.
   [[nodiscard]] bool MayRepeat(pid_t thread_id);
@@ -47,11 +51,18 @@ class RepeatedCalls {
     Instant wait_end_time{};
     // Whether a request that any system call can send has got ESTALE.
     bool is_call_unknown = false;
+    // May be null.
+    std::function<bool()> has_call_ended;
   };
 
+  void AddRepetition(pid_t thread_id, Repetition repetition);
+  // Returns null if the thread has no entry, or one whose system call is known to have ended.
+  Repetition* FindRepetition(pid_t thread_id);
+
   Runtime& runtime_;
-  // An entry outlasts its system call if the second path walk fails. The thread's next change then
-  // waits under the kernel's locks, unless DiscardEarlierCall erases it.
+  const CallEndCheckFactory make_call_end_check_;
+  // An entry outlasts its system call if the second path walk fails. Without a call counter, the
+  // thread's next change then waits under the kernel's locks, unless DiscardEarlierCall erases it.
   BoundedCache<pid_t, Repetition> repetitions_{kThreadHistorySize};
 };
 

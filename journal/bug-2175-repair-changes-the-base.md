@@ -15,3 +15,7 @@ stays as the receiver has it, and the comparison finds the repair's changes. A f
 `bug_2175_backup_across_a_repair.py` tests that. A base that a repair of 0.4.0 has changed cannot be recognized.
 
 **Test.** `ContentsTest.test_directory_whose_file_a_repair_has_dropped_is_removed` in `tests/history/test_backup.py`.
+
+**Third fix.** A resumed receive compares a sum of hashes of names, sizes and times, and the sender knows neither of the last two for a damaged inode. So the check failed for a right result.
+The sender now names the buckets of such names in the trailer, of 64, and both sides hash only the name and the type there. Omitting the check instead would have hidden a skipped removal.
+It can now miss only an exchange of two names in those buckets. Release 0.4.0 ignores the field, and fails as before. `interrupted_receive_resumes` failed without this.

@@ -5,8 +5,9 @@ The repair must not change the base, which the receiver has as it was. The contr
 
 import glob
 import os
+import signal
 
-from harness import expect_equal, expect_true, register_case, write_file
+from harness import expect_equal, expect_true, register_case, wait_until, write_file
 from lun_file import LunFile, get_inode_sector
 from restores import ROOT_BUCKET_INDEX, STATE_INDEX
 from snapshot_commands import read_tree, run_diskbound
@@ -22,8 +23,8 @@ def find_sector(root, variant):
     return get_inode_sector(f"{root}/data/tiles") + (STATE_INDEX if variant == "times" else 0)
 
 
-@register_case("file_inode", "directory_inode", "times", "old_bucket", "new_bucket")
-def check_restored_tree_equals_the_snapshot(cluster, variant):
+def send_across_repair(cluster, variant):
+    """Returns the mount point and the result of the incremental send."""
     lun = LunFile(cluster, size="256M")
     root = cluster.mount_node("node")
     os.makedirs(f"{root}/data/tiles")
@@ -43,7 +44,12 @@ def check_restored_tree_equals_the_snapshot(cluster, variant):
     run_diskbound(cluster, "snapshot", "create", f"{root}@second")
     prefix = f"{cluster.directory}/2-incremental"
     arguments = "send", "-i", "@first", f"{root}@second", "--output", prefix
-    result = cluster.run_command(cluster.binary, *arguments)
+    return root, cluster.run_command(cluster.binary, *arguments)
+
+
+@register_case("file_inode", "directory_inode", "times", "old_bucket", "new_bucket")
+def check_restored_tree_equals_the_snapshot(cluster, variant):
+    root, result = send_across_repair(cluster, variant)
     if variant == "old_bucket" and result.returncode == 1:
         # The base no longer says what the receiver has in that directory.
         expect_true("full backup" in result.stderr, f"no remedy in {result.stderr!r}")
@@ -52,3 +58,22 @@ def check_restored_tree_equals_the_snapshot(cluster, variant):
     archives = sorted(glob.glob(f"{cluster.directory}/*.tar"))
     run_diskbound(cluster, "receive", f"{root}/copy", *archives)
     expect_equal(read_tree(f"{root}/copy"), read_tree(f"{root}/.snapshots/second"), "the copy")
+
+
+@register_case()
+def check_interrupted_receive_resumes(cluster):
+    root, result = send_across_repair(cluster, "file_inode")
+    result.check_returncode()
+    copy = f"{root}/copy"
+    full, incremental = sorted(glob.glob(f"{cluster.directory}/*.tar"))
+    run_diskbound(cluster, "receive", copy, full)
+    # The receive then needs seconds after it has created its marker.
+    cluster.inject_fault("--latency", "20ms")
+    process_id = cluster.start_process(cluster.binary, "receive", copy, incremental)
+    wait_until(lambda: glob.glob(f"{copy}/.snapshots/unfinished-*"), "the receive has begun")
+    os.kill(process_id, signal.SIGKILL)
+    cluster.wait_for_exit(process_id)
+    cluster.clear_faults()
+    result = cluster.run_command(cluster.binary, "receive", copy, incremental)
+    expect_equal(result.returncode, 0, f"the exit code of the resumed receive ({result.stderr})")
+    expect_equal(read_tree(copy), read_tree(f"{root}/.snapshots/second"), "the copy")

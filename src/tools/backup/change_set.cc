@@ -45,16 +45,21 @@ Database::Value MakeNullIfEmpty(const std::string& bytes) {
   return bytes.empty() ? Database::Value() : bytes;
 }
 
+size_t GetNameBucket(const std::string& name) { return XXH3_64bits(name.data(), name.size()) % 64; }
+
 }  // namespace
 
-uint64_t ComputeEntryHash(const std::string& path, const FetchedFile& file) {
+uint64_t ComputeEntryHash(const std::string& path, const FetchedFile& file,
+                          uint64_t damaged_buckets) {
   if (path.empty() || S_ISSOCK(file.mode)) {
     return 0;
   }
-  const std::string text = S_ISDIR(file.mode)
-                               ? GetLastName(path)
-                               : fmt::format("{}/{}/{}/{}", GetLastName(path), file.mode & S_IFMT,
-                                             file.size, file.modification_time);
+  std::string text = GetLastName(path);
+  const bool is_damaged = (damaged_buckets >> GetNameBucket(text) & 1) != 0;
+  if (!S_ISDIR(file.mode)) {
+    text += fmt::format("/{}", file.mode & S_IFMT);
+    text += is_damaged ? "" : fmt::format("/{}/{}", file.size, file.modification_time);
+  }
   return XXH3_64bits(text.data(), text.size());
 }
 
@@ -62,6 +67,24 @@ Result<std::unique_ptr<ChangeSet>> ChangeSet::Create(std::optional<uint32_t> old
   std::unique_ptr<ChangeSet> changes(new ChangeSet(old_epoch));
   RETURN_IF_ERROR(changes->database_.RunScript(kChangeSchema));
   return changes;
+}
+
+void ChangeSet::AddEntryHash(const std::string& path, const FetchedFile& file, int factor) {
+  auto& differences = hash_differences_.at(path.empty() ? 0 : GetNameBucket(GetLastName(path)));
+  differences[0] += ComputeEntryHash(path, file, 0) * factor;
+  differences[1] += ComputeEntryHash(path, file, UINT64_MAX) * factor;
+}
+
+void ChangeSet::AddDamagedName(const std::string& name) {
+  damaged_buckets_ |= uint64_t{1} << GetNameBucket(name);
+}
+
+uint64_t ChangeSet::GetTreeHashDifference(uint64_t damaged_buckets) const {
+  uint64_t sum = 0;
+  for (size_t bucket = 0; bucket < hash_differences_.size(); ++bucket) {
+    sum += hash_differences_[bucket][damaged_buckets >> bucket & 1];
+  }
+  return sum;
 }
 
 Status ChangeSet::InsertNewRow(const std::string& path, const FetchedFile& file,
@@ -91,19 +114,20 @@ Status ChangeSet::InsertOldRow(const std::string& old_path, const FetchedFile& f
 
 Status ChangeSet::AddNewName(const std::string& path, const FetchedFile& file,
                              const std::string& replaced_path) {
-  tree_hash_difference_ += ComputeEntryHash(path, file);
+  AddEntryHash(path, file, 1);
   return InsertNewRow(path, file, {ChangeKind::kAdded, /*is_member=*/true, replaced_path});
 }
 
 Status ChangeSet::AddRemovedName(const std::string& old_path, const FetchedFile& file) {
-  tree_hash_difference_ -= ComputeEntryHash(old_path, file);
+  AddEntryHash(old_path, file, -1);
   return InsertOldRow(old_path, file, "");
 }
 
 Status ChangeSet::AddKeptName(const std::string& path, const FetchedFile& old_file,
                               const FetchedFile& file) {
   if (old_file.fingerprint != file.fingerprint) {
-    tree_hash_difference_ += ComputeEntryHash(path, file) - ComputeEntryHash(path, old_file);
+    AddEntryHash(path, file, 1);
+    AddEntryHash(path, old_file, -1);
     return InsertNewRow(path, file, {ChangeKind::kModified, /*is_member=*/true});
   }
   // A new link of the file can refer to this name.
@@ -112,7 +136,8 @@ Status ChangeSet::AddKeptName(const std::string& path, const FetchedFile& old_fi
 
 Status ChangeSet::AddRenamedDirectory(const std::string& old_path, const FetchedFile& old_file,
                                       const std::string& path, const FetchedFile& file) {
-  tree_hash_difference_ += ComputeEntryHash(path, file) - ComputeEntryHash(old_path, old_file);
+  AddEntryHash(path, file, 1);
+  AddEntryHash(old_path, old_file, -1);
   RETURN_IF_ERROR(InsertOldRow(old_path, old_file, path));
   return InsertNewRow(path, file, {ChangeKind::kRenamed, old_file.fingerprint != file.fingerprint});
 }

@@ -31,8 +31,10 @@ struct PlannedMember {
 };
 
 // Covers the last name of `path` and the type, and except for a directory the size and the
-// modification time. It is equal on all volumes, and 0 for the root and for a socket.
-uint64_t ComputeEntryHash(const std::string& path, const FetchedFile& file);
+// modification time. It is equal on all volumes, and 0 for the root and for a socket. The last
+// names form 64 buckets. It omits the size and the time in those whose bit is in `damaged_buckets`.
+uint64_t ComputeEntryHash(const std::string& path, const FetchedFile& file,
+                          uint64_t damaged_buckets);
 
 // The Add calls are thread-safe, and name each path at most once. The Visit calls follow Finish.
 class ChangeSet {
@@ -53,6 +55,8 @@ class ChangeSet {
   Status AddKeptName(const std::string& path, const FetchedFile& old_file, const FetchedFile& file);
   Status AddRenamedDirectory(const std::string& old_path, const FetchedFile& old_file,
                              const std::string& path, const FetchedFile& file);
+  // Says that the size and the time of an old file with the last name `name` are unknown.
+  void AddDamagedName(const std::string& name);
   // Says that a directory of both trees has lost an entry. May be repeated.
   Status AddChangedParent(const std::string& path);
 
@@ -62,7 +66,9 @@ class ChangeSet {
   // Whether each changed file with several links has all its names here, or an unchanged one.
   Result<bool> HasAllHardLinks();
   // The sum of ComputeEntryHash over the new tree, less that over the old one.
-  [[nodiscard]] uint64_t GetTreeHashDifference() const { return tree_hash_difference_; }
+  [[nodiscard]] uint64_t GetTreeHashDifference(uint64_t damaged_buckets) const;
+  // The buckets of the arguments of AddDamagedName.
+  [[nodiscard]] uint64_t GetDamagedBuckets() const { return damaged_buckets_; }
 
   // Sorted by path. A renamed entry that has also changed comes again as kModified.
   Status VisitChanges(const std::function<Status(const Change&)>& visit);
@@ -80,12 +86,16 @@ class ChangeSet {
 
   explicit ChangeSet(std::optional<uint32_t> old_epoch) : old_epoch_(old_epoch) {}
 
+  // `factor` is 1 for an entry of the new tree, and -1 for one of the old tree.
+  void AddEntryHash(const std::string& path, const FetchedFile& file, int factor);
   Status InsertNewRow(const std::string& path, const FetchedFile& file, const NewRow& row);
   Status InsertOldRow(const std::string& old_path, const FetchedFile& file,
                       const std::string& new_path);
 
   const std::optional<uint32_t> old_epoch_;
-  std::atomic<uint64_t> tree_hash_difference_ = 0;
+  // By bucket: the difference if it is intact, and if it is damaged.
+  std::array<std::array<std::atomic<uint64_t>, 2>, 64> hash_differences_{};
+  std::atomic<uint64_t> damaged_buckets_ = 0;
   std::mutex mutex_;
   Database database_;
 };

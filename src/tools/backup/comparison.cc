@@ -97,6 +97,7 @@ class TreeComparison {
           old_->Fetch(directory, {names[index]}, FetchDetail::kAttributes);
       if (HasErrorCode(single, EIO) && file.mode != 0 && !S_ISDIR(file.mode)) {
         file.link_count = 1;
+        changes_.AddDamagedName(names[index]);
         continue;
       }
       RETURN_IF_ERROR(single);

@@ -33,12 +33,15 @@ tl::unexpected<Error> MakeOtherReceiveError(const std::string& directory) {
 }
 
 // Returns the sum of ComputeEntryHash over the staging directory in `marker`.
-Result<uint64_t> ComputeStagingHash(const SnapshotSource& marker, const std::string& path) {
+Result<uint64_t> ComputeStagingHash(const SnapshotSource& marker, const std::string& path,
+                                    uint64_t damaged_buckets) {
   ASSIGN_OR_RETURN(const FetchedFiles fetched,
                    marker.Fetch(path, {StagingDirectory::kLockName}, FetchDetail::kAttributes));
   const FetchedFile& lock = fetched.files.at(0);
-  return ComputeEntryHash(path, {.mode = S_IFDIR}) +
-         (lock.Exists() ? ComputeEntryHash(path + '/' + StagingDirectory::kLockName, lock) : 0);
+  return ComputeEntryHash(path, {.mode = S_IFDIR}, damaged_buckets) +
+         (lock.Exists()
+              ? ComputeEntryHash(path + '/' + StagingDirectory::kLockName, lock, damaged_buckets)
+              : 0);
 }
 
 // Returns the path of the base's entry `old_path` after the operations, or nothing if they remove
@@ -220,16 +223,17 @@ Status ReceiveTarget::CheckResult(const BackupIdentity& backup, BackupManifest& 
   } else if (backup.base.id != 0) {
     // A user has deleted the base during the unfinished receive.
     ASSIGN_OR_RETURN(base, SnapshotSource::Open({directory_, GetMarkerName(backup)}));
-    ASSIGN_OR_RETURN(staging_hash, ComputeStagingHash(*base, staging_path));
+    ASSIGN_OR_RETURN(staging_hash, ComputeStagingHash(*base, staging_path, backup.damaged_buckets));
   }
   // The notice of a full comparison would repeat that of the send.
   const BackupCallbacks progress_only = {callbacks.report_progress, [](const std::string&) {}};
   ASSIGN_OR_RETURN(const auto changes,
                    CompareSnapshots(base ? &*base : nullptr, snapshot, progress_only));
   RETURN_IF_ERROR(CheckChanges(manifest, *changes, snapshot, staging_path));
-  // The hashes also differ, harmlessly, if a repair has changed the source's base.
+  // The hashes also differ, harmlessly, if a repair of release 0.4.0 has changed the source's base.
   return !options.checks_tree_hash ||
-                 changes->GetTreeHashDifference() + staging_hash == backup.tree_hash_difference
+                 changes->GetTreeHashDifference(backup.damaged_buckets) + staging_hash ==
+                     backup.tree_hash_difference
              ? Status()
              : MakeError(kDifferenceError, "{} lacks a removal or a rename", QuoteText(directory_));
 }

@@ -275,7 +275,8 @@ Result<SendReport> SendSnapshot(const SendOptions& options, const BackupCallback
   SendReport report;
   ASSIGN_OR_RETURN(const PlanSummary plan, SummarizePlan(*changes, report));
   identity.plan_hash = plan.hasher.GetHash();
-  identity.tree_hash_difference = changes->GetTreeHashDifference();
+  identity.damaged_buckets = changes->GetDamagedBuckets();
+  identity.tree_hash_difference = changes->GetTreeHashDifference(identity.damaged_buckets);
   ASSIGN_OR_RETURN(const BackupPosition position, output.Resume(identity, callbacks));
   report.resumed_member_count = position.member_count;
   if (!output.IsComplete()) {

@@ -9,6 +9,8 @@ namespace diskbound {
 namespace {
 
 constexpr const char* kVersionKey = "diskbound_backup_version";
+// Omitted if its value is 0. Release 0.4.0 ignores it.
+constexpr const char* kDamagedBucketsKey = "damaged_buckets";
 
 // Calls `visit(key, field)` for each field but the checksum.
 void VisitTrailerFields(auto& trailer, const auto& visit) {
@@ -66,6 +68,9 @@ std::string EncodeTrailer(const Trailer& trailer) {
       object[key] = field;
     }
   });
+  if (trailer.backup.damaged_buckets != 0) {
+    object[kDamagedBucketsKey] = trailer.backup.damaged_buckets;
+  }
   std::string text = object.dump(2);
   constexpr size_t kPaddedSize = Trailer::kSize - Trailer::kChecksumSize - 2;
   CHECK(text.size() <= kPaddedSize);
@@ -96,6 +101,9 @@ Result<Trailer> ReadTrailer(const OwnedDescriptor& file, uint64_t file_size) {
   VisitTrailerFields(trailer, [&](const char* key, auto& field) {
     is_valid &= DecodeTrailerField(object[key], field);
   });
+  if (object.contains(kDamagedBucketsKey)) {
+    is_valid &= DecodeTrailerField(object[kDamagedBucketsKey], trailer.backup.damaged_buckets);
+  }
   if (!is_valid || trailer.backup.snapshot.id == 0 || trailer.operations_offset > file_size ||
       trailer.members_size > trailer.operations_offset ||
       trailer.operations_size > file_size - trailer.operations_offset) {

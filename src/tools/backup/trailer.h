@@ -30,6 +30,7 @@ struct BackupIdentity {
   uint64_t plan_hash = 0;
   // See ChangeSet::GetTreeHashDifference.
   uint64_t tree_hash_difference = 0;
+  uint64_t damaged_buckets = 0;
 };
 
 // How much of a backup precedes a position in its archives.

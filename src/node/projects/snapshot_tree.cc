@@ -42,7 +42,38 @@ Task<Result<SnapshotTree::Pass>> SnapshotTree::BeginPass(InodeId id) {
   if (entry == nullptr) {
     co_return MakeError(ESTALE);
   }
-  co_return Pass{*entry, catalog->FindProject(entry->project)->root};
+  Pass pass = {*entry, catalog->FindProject(entry->project)->root};
+  // Such an id names no record, which is no damage. After ESTALE, the kernel repeats its lookup.
+  if (MayBeOfEarlierSnapshot(id, *entry)) {
+    const InodeId live_id = ToggleSnapshot(id, *entry);
+    // The earlier snapshot's body has the same key.
+    bodies_.Erase(GetKey(pass, live_id.GetAddress()));
+    const Result<Bytes> body = co_await ReadBody(pass, live_id.GetAddress());
+    CO_RETURN_IF_ERROR(IsDamage(body) ? MakeError(ESTALE) : body);
+    IssueId(live_id, pass.snapshot);
+  }
+  co_return pass;
+}
+
+InodeId SnapshotTree::IssueId(InodeId live_id, const SnapshotEntry& snapshot) {
+  const InodeId id = ToggleSnapshot(live_id, snapshot);
+  IndexUse& use =
+      index_uses_.try_emplace(snapshot.index, IndexUse{snapshot.retention}).first->second;
+  use.is_reused |= use.first_retention != snapshot.retention;
+  if (use.is_reused) {
+    issued_ids_.Insert(id, snapshot.retention);
+  }
+  return id;
+}
+
+bool SnapshotTree::MayBeOfEarlierSnapshot(InodeId id, const SnapshotEntry& snapshot) {
+  const auto use = index_uses_.find(snapshot.index);
+  if (use == index_uses_.end() ||
+      (!use->second.is_reused && use->second.first_retention == snapshot.retention)) {
+    return false;
+  }
+  const BlockPointer* const retention = issued_ids_.Find(id);
+  return retention == nullptr || *retention != snapshot.retention;
 }
 
 template <typename Value>
@@ -249,7 +280,7 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ListSnapshots(InodeId id
   std::vector<DirectoryEntry> entries;
   for (const SnapshotEntry& snapshot : catalog->GetSnapshots()) {
     if (snapshot.project == project->id && snapshot.IsVisible()) {
-      entries.push_back({snapshot.name, ToggleSnapshot(project->root, snapshot), DT_DIR});
+      entries.push_back({snapshot.name, IssueId(project->root, snapshot), DT_DIR});
     }
   }
   co_return entries;
@@ -279,7 +310,7 @@ Task<Result<InodeId>> SnapshotTree::FindEntry(InodeId directory, std::string nam
   const InodeId live_id = ToggleSnapshot(directory, pass.snapshot);
   CO_ASSIGN_OR_RETURN(const InodeId id,
                       co_await EndPass(pass, co_await SearchTrie(pass, live_id, name)));
-  co_return ToggleSnapshot(id, pass.snapshot);
+  co_return IssueId(id, pass.snapshot);
 }
 
 Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadEntries(InodeId directory) {
@@ -291,7 +322,7 @@ Task<Result<std::vector<DirectoryEntry>>> SnapshotTree::ReadEntries(InodeId dire
   CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
                       co_await EndPass(pass, co_await ReadTrie(pass, live_id)));
   for (DirectoryEntry& entry : entries) {
-    entry.inode = ToggleSnapshot(entry.inode, pass.snapshot);
+    entry.inode = IssueId(entry.inode, pass.snapshot);
   }
   co_return entries;
 }

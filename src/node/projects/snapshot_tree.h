@@ -62,6 +62,12 @@ class SnapshotTree {
   // The sector, and the allocation id that a snapshot's inode id would have.
   using RecordKey = std::pair<SectorNumber, uint64_t>;
 
+  // The snapshots of one index for which this node has issued ids.
+  struct IndexUse {
+    BlockPointer first_retention;
+    bool is_reused = false;
+  };
+
   static constexpr size_t kBodyCacheSize = 16384;
 
   static RecordKey GetKey(const Pass& pass, RecordAddress address) {
@@ -69,6 +75,10 @@ class SnapshotTree {
   }
 
   Task<Result<Pass>> BeginPass(InodeId id);
+  // Returns the id of the inode `live_id` in `snapshot`, for a caller that may keep it.
+  InodeId IssueId(InodeId live_id, const SnapshotEntry& snapshot);
+  // Whether `id` may have been issued for an earlier snapshot with the index of `snapshot`.
+  bool MayBeOfEarlierSnapshot(InodeId id, const SnapshotEntry& snapshot);
   // Returns `result`, or the error that replaces it.
   template <typename Value>
   Task<Result<Value>> EndPass(Pass& pass, Result<Value> result);
@@ -95,6 +105,9 @@ class SnapshotTree {
   CatalogReader& catalog_;
   LostVersionFinder lost_versions_;
   BoundedCache<RecordKey, Bytes> bodies_{kBodyCacheSize};
+  absl::flat_hash_map<SnapshotIndex, IndexUse> index_uses_;
+  // The snapshot of each recently issued id with a reused index.
+  BoundedCache<InodeId, BlockPointer> issued_ids_{kBodyCacheSize};
 };
 
 }  // namespace diskbound

@@ -1,5 +1,7 @@
 #include "testing/load_generator/phase.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <future>
 #include <latch>
@@ -19,6 +21,16 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressPeriod = 1s;
 constexpr Duration kMaxSleepDuration = 100ms;
+
+// A thread's heap takes two mappings, and a stack with a guard page two more. 16,384 threads would
+// thus exceed the default of vm.max_map_count. Adjacent stacks without guards share one mapping.
+void DisableStackGuards() {
+  pthread_attr_t attributes;
+  pthread_getattr_default_np(&attributes);
+  pthread_attr_setguardsize(&attributes, 0);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+}
 
 void MoveToNodeCpu(Benchmark& benchmark, size_t node_index) {
   const LocalCluster* cluster = benchmark.GetCluster();
@@ -116,6 +128,9 @@ void Phase::RunThreads() {
   std::latch prepared(std::ssize(threads_));
   std::promise<void> start_signal;
   const std::shared_future<void> started = start_signal.get_future().share();
+  if (constexpr size_t kMaxGuardedThreadCount = 4096; threads_.size() > kMaxGuardedThreadCount) {
+    DisableStackGuards();
+  }
   std::vector<std::jthread> running;
   running.reserve(threads_.size() + 1);
   for (Thread& thread : threads_) {

@@ -31,8 +31,18 @@ def count_caws(cluster, directory, thread_count):
 
 @register_case()
 def check_backlog_in_one_directory(cluster):
+    expect_constant_caws(cluster)
+
+
+@register_case()
+def check_backlog_beyond_the_call_counters(cluster):
+    """Bug 3420. A node keeps one counter for each 12 descriptors of its limit."""
+    expect_constant_caws(cluster, prefix=("prlimit", "--nofile=240"))
+
+
+def expect_constant_caws(cluster, prefix=()):
     cluster.require_call_counters()
-    [node] = cluster.start_nodes("node", lease_seconds=120)
+    [node] = cluster.start_nodes("node", lease_seconds=120, prefix=prefix)
     cluster.inject_fault("--latency", "1ms")
     few_count = count_caws(cluster, f"{node}/few", 4)
     many_count = count_caws(cluster, f"{node}/many", THREAD_COUNT)

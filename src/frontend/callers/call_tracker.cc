@@ -1,5 +1,6 @@
 #include "frontend/callers/call_tracker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -10,7 +11,23 @@
 namespace diskbound {
 namespace {
 
+// Recognizes no call.
+class AbsentCounter final : public CallCounter {
+ public:
+  [[nodiscard]] std::optional<Reading> ReadCount() const override { return std::nullopt; }
+  [[nodiscard]] std::string ReadCallLine() const override { return {}; }
+  bool IsSleeping() override { return false; }
+  std::string ReadKernelStack() override { return {}; }
+};
+
 struct CallInspection {
+  [[nodiscard]] bool HasKnownPath() const {
+    return !std::ranges::all_of(paths, &std::string::empty);
+  }
+  [[nodiscard]] bool IsCreate() const {
+    return HasKnownPath() && call.GetOpenFlags() && RequestPrediction::ChangesEntry(call);
+  }
+
   SystemCall call;
   // One for each of call.GetPathArguments(). Another thread can overwrite them in the caller.
   std::vector<std::string> paths;
@@ -20,7 +37,7 @@ struct CallInspection {
 
 // `counter` is null, or the last one that was opened for `thread_id`. Runs on a worker.
 CallInspection InspectPathCall(const CallCounterSource* counters, pid_t thread_id,
-                               std::shared_ptr<CallCounter> counter) {
+                               std::shared_ptr<CallCounter> counter, bool counts_create) {
   const std::string line = counter ? counter->ReadCallLine() : "";
   CallInspection result = {InspectThread(thread_id, line)};
   // Each of these calls is one operation, unlike io_uring_enter(2).
@@ -28,7 +45,7 @@ CallInspection InspectPathCall(const CallCounterSource* counters, pid_t thread_i
        result.call.GetPathArguments().value_or(std::vector<PathArgument>())) {
     result.paths.push_back(ReadPathArgument(thread_id, argument.address).value_or(""));
   }
-  if (!std::ranges::all_of(result.paths, &std::string::empty)) {
+  if (result.HasKnownPath() && (counts_create || !result.IsCreate())) {
     result.counter = line.empty() ? counters->OpenCounter(thread_id) : std::move(counter);
   }
   return result;
@@ -101,13 +118,28 @@ Task<> CallTracker::AcquireCreatePermit(pid_t thread_id, const PathHint& hint) {
   if (thread.create_permit) {
     co_return;
   }
-  const auto has_call_ended = [this, thread_id, counter = thread.counter] {
-    const std::optional<CallCounter::Reading> reading = counter->ReadCount();
-    return !reading || !HasTrackedRequest(thread_id, *counter, *reading);
+  const auto has_call_ended = [this, thread_id] {
+    const auto found = threads_.find(thread_id);
+    const auto reading =
+        found != threads_.end() ? found->second.counter->ReadCount() : std::nullopt;
+    return reading && reading->event_count != found->second.reading.event_count;
   };
   thread.create_permit = co_await filesystem_.AdmitCreate(hint, has_call_ended);
   // CloseIdleCounters may have removed the thread meanwhile.
   AddThread(thread_id, std::move(thread));
+}
+
+Task<> CallTracker::AcquireCreatePermitWithoutCounter(pid_t thread_id, const PathHint& hint) {
+  if (const auto found = threads_.find(thread_id); found != threads_.end()) {
+    const Thread& thread = found->second;
+    const std::optional<CallCounter::Reading> reading = thread.counter->ReadCount();
+    if (thread.create_permit ||
+        (reading && HasTrackedRequest(thread_id, *thread.counter, *reading))) {
+      co_return;
+    }
+  }
+  AddThread(thread_id, {std::make_shared<AbsentCounter>()});
+  co_await AcquireCreatePermit(thread_id, hint);
 }
 
 void CallTracker::ReleaseCreatePermit(pid_t thread_id) {
@@ -121,16 +153,30 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   if (thread_id == 0 || max_thread_count_ == 0) {
     co_return std::make_shared<TrackedCall>(co_await ReadSystemCall(workers_, thread_id));
   }
-  const auto found = threads_.find(thread_id);
-  const auto inspect = std::bind_front(InspectPathCall, counters_, thread_id,
-                                       found != threads_.end() ? found->second.counter : nullptr);
-  const CallInspection inspection =
-      (co_await workers_.RunFunction(inspect)).value_or(CallInspection());
+  ++beginning_count_;
+  const absl::Cleanup decrement_count = [this] { --beginning_count_; };
+  const auto inspect = [&](bool counts_create) -> Task<CallInspection> {
+    const auto found = threads_.find(thread_id);
+    const auto function =
+        std::bind_front(InspectPathCall, counters_, thread_id,
+                        found != threads_.end() ? found->second.counter : nullptr, counts_create);
+    co_return (co_await workers_.RunFunction(function)).value_or(CallInspection());
+  };
+  // A backlog of creates must leave counters for the admitted ones, and none may bypass it.
+  CallInspection inspection = co_await inspect(beginning_count_ <= max_thread_count_ / 2);
+  if (inspection.IsCreate() && !inspection.counter) {
+    const std::vector<PathHint> hints =
+        MakeHints(inspection.call, ParsePaths(inspection.call, inspection.paths, directory));
+    if (hints.size() == 1) {
+      co_await AcquireCreatePermitWithoutCounter(thread_id, hints[0]);
+    }
+    inspection = co_await inspect(/*counts_create=*/true);
+  }
   const auto tracked = std::make_shared<TrackedCall>(inspection.call);
   if (const auto reading = inspection.counter ? inspection.counter->ReadCount() : std::nullopt) {
     std::vector<CallerPath> paths = ParsePaths(tracked->call, inspection.paths, directory);
     const std::vector<PathHint> hints = MakeHints(tracked->call, paths);
-    const bool needs_permit = hints.size() == 1 && hints[0].open_flags && hints[0].changes_entry &&
+    const bool needs_permit = hints.size() == 1 && inspection.IsCreate() &&
                               !HasTrackedRequest(thread_id, *inspection.counter, *reading);
     tracked->counter = inspection.counter;
     tracked->prediction.emplace(node_ids_, tracked->call, std::move(paths));
@@ -145,7 +191,13 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
 
 void CallTracker::AddThread(pid_t thread_id, Thread thread) {
   if (threads_.size() >= max_thread_count_ && !threads_.contains(thread_id)) {
-    threads_.erase(std::next(threads_.begin(), runtime_.GenerateRandom() % threads_.size()));
+    // A thread that lost its permit would wait for another while it holds a directory's lock.
+    const auto victim =
+        std::find_if(std::next(threads_.begin(), runtime_.GenerateRandom() % threads_.size()),
+                     threads_.end(), [](const auto& entry) { return !entry.second.create_permit; });
+    if (victim != threads_.end()) {
+      threads_.erase(victim);
+    }
   }
   Thread& stored = threads_[thread_id];
   if (!thread.create_permit) {

@@ -89,6 +89,8 @@ class CallTracker {
                                        CallCounter::Reading reading) const;
   // Waits for a permit unless the thread, which must be in `threads_`, has one.
   Task<> AcquireCreatePermit(pid_t thread_id, const PathHint& hint);
+  // Likewise for any thread, which keeps no counter during the wait.
+  Task<> AcquireCreatePermitWithoutCounter(pid_t thread_id, const PathHint& hint);
   void AddThread(pid_t thread_id, Thread thread);
   Task<> CloseIdleCounters();
 
@@ -100,6 +102,8 @@ class CallTracker {
   size_t max_thread_count_ = 0;
   std::string mount_point_;
   absl::flat_hash_map<pid_t, Thread> threads_;
+  // The running calls of BeginCall.
+  size_t beginning_count_ = 0;
   bool is_closing_counters_ = false;
 };
 

@@ -24,3 +24,7 @@
 The waits begin together, 10 s after the start, and end at about 15 a second, also before the takeover. The node used 18 s of CPU time in one such run.
 The likely cause, which no profile has confirmed: each background commit frees a last block of the same group, so 400 transactions of one node conflict, and all repeat their
 attempts after each commit. Runs that started a process meanwhile proved nothing, because its close of the inherited descriptors commits the files one by one.
+
+With those queues, the script passes: none of 400 writers waited for the takeover, and the longest write took 4.2 s on an overloaded host.
+
+**Left open.** The fingerprints need blocks. A node that kept them on a full volume would withhold the space that writers wait for, so it falls back to the filter, which only delays.

@@ -27,3 +27,13 @@ A quiet machine was not tried. The refresh of all sizes had not ended after two 
 so its old size now lasts until its key's turn. The next steps would be to refresh those first, and to record only the sizes that a pass of the watchdog has newly raised.
 
 **Tests.** Case 2714, `KeyOverflowTest.RejoinRefreshesTheSizesOfAFewFilesAtATime`, and `LongKeyRowTest` with its mutant.
+
+## Second round
+
+A profile of the 8 s after `SIGCONT`, with 150,000 files, had 63% in `KernelCache::FindFile`. Each file was recorded only once, but each of its searches missed the cache at most levels of the map.
+The node noticed its takeover only afterwards, and its first new file took 12.6 s and 4.9 s of CPU time, at a load average of 250. The entry of a node id now points to its file.
+
+The kernel cannot be given an expired size for a file with an appender, so such a file was stale until its key's turn. The size keys of writable handles are now restored first
+(`RejoinRefreshesTheSizesOfAppendersFirst`, with its mutant).
+
+**Left open.** Each expired size still takes a page key, about four reads and several calls into the kernel, 16 files at a time. On that host, the node restored about 150 a second.

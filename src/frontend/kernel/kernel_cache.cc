@@ -59,17 +59,21 @@ KernelCache::FilePointer KernelCache::GetFile(KernelInode inode) {
                    [this](CachedFile* unused_file) {
                      if (unused_file->bounds != &unused_file->forgotten_bounds) {
                        files_.erase(unused_file->inode);
+                       entries_[unused_file->inode.node_id].file = nullptr;
                      }
                      delete unused_file;
                    });
-  files_[inode] = file.get();
+  files_[inode] = entries_[inode.node_id].file = file.get();
   file->is_releasing = releasing_ids_.contains(inode.id);
   return file;
 }
 
 KernelCache::FilePointer KernelCache::FindFile(KernelInode inode) const {
-  const auto found = files_.find(inode);
-  return found != files_.end() ? found->second->shared_from_this() : nullptr;
+  if (inode.node_id >= entries_.size()) {
+    return nullptr;
+  }
+  const Entry& entry = entries_[inode.node_id];
+  return entry.id == inode.id && entry.file != nullptr ? entry.file->shared_from_this() : nullptr;
 }
 
 KernelCache::FileList KernelCache::FindFiles(InodeId id) const {

@@ -181,6 +181,8 @@ class KernelCache final : public CacheHooks {
   struct Entry {
     InodeId id;
     SizeBounds bounds;
+    // Also in `files_`, whose search takes a cache miss for each level.
+    CachedFile* file = nullptr;
   };
   struct OpenHandle {
     FilePointer file;

@@ -115,6 +115,16 @@ std::vector<std::shared_ptr<File>> OpenFiles::ListOpenFiles(
   return open_files;
 }
 
+std::set<Key> OpenFiles::ListSizeKeysOfWriters() const {
+  std::set<Key> keys;
+  for (const auto& [number, handle] : handles_) {
+    if (handle->is_writable && handle->file->size_key) {
+      keys.insert(*handle->file->size_key);
+    }
+  }
+  return keys;
+}
+
 bool OpenFiles::HasOpenFile(bool (*is_selected)(const File&)) const {
   return std::ranges::any_of(handles_,
                              [&](const auto& entry) { return is_selected(*entry.second->file); });

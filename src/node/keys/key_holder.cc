@@ -5,14 +5,21 @@
 
 namespace diskbound {
 
-void KeyHolder::StartSession(Session& session) {
+void KeyHolder::StartSession(Session& session, const std::set<Key>& urgent_keys) {
   const auto state = std::make_shared<SessionState>(SessionState{.session = session});
   state_ = state;
   TaskGroup& tasks = session.GetChannel().GetTasks();
   for (uint32_t row = 0; row < kKeyRowCount; ++row) {
     state->rows.emplace_back(session, row, sets_[row]);
-    for (const Key key : sets_[row].CollectKeys()) {
-      tasks.Spawn(RestoreKey(state, key));
+  }
+  for (const Key key : urgent_keys) {
+    tasks.Spawn(RestoreKey(state, key));
+  }
+  for (KeySet& keys : sets_) {
+    for (const Key key : keys.CollectKeys()) {
+      if (!urgent_keys.contains(key)) {
+        tasks.Spawn(RestoreKey(state, key));
+      }
     }
   }
   StartServer(state, session.GetVolume().GetSuperblock().GetRequestListAddress(

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "node/keys/key_row.h"
 #include "node/keys/request_server.h"
@@ -28,8 +29,8 @@ class KeyHolder {
   // table before the recall returns.
   void SetHandler(KeyKind kind, RecallHandler handler) { handlers_[kind] = std::move(handler); }
 
-  // Must precede every other use of `session`.
-  void StartSession(Session& session);
+  // Must precede every other use of `session`. Restores `urgent_keys` before the others.
+  void StartSession(Session& session, const std::set<Key>& urgent_keys = {});
 
   // Returns once peers find `key`: at once if they already do, and otherwise after one
   // compare-and-write, which concurrent calls for its row share. A key without a reference leaves

@@ -102,6 +102,24 @@ TEST_P(KeyOverflowTest, RejoinRefreshesTheSizesOfAFewFilesAtATime) {
   EXPECT_EQ(first_hooks_.sizes.size(), handles_.size());
 }
 
+TEST_P(KeyOverflowTest, RejoinRefreshesTheSizesOfAppendersFirst) {
+  const std::span appended_files = std::span(files_).subspan(kMappedCount, 20);
+  for (const InodeId id : appended_files) {
+    file_ = id;
+    OpenFile(first_, O_WRONLY | O_APPEND);
+  }
+  StallFirst();
+  world_.RunFor(2 * kLeasePeriod);
+  first_hooks_.size_delay = 3 * kLeasePeriod;
+  first_hooks_.sizes.clear();
+  Heal();
+  world_.RunFor(2 * kLeasePeriod);
+  ASSERT_LT(first_hooks_.sizes.size(), handles_.size());
+  for (const InodeId id : appended_files) {
+    EXPECT_TRUE(first_hooks_.sizes.contains(id));
+  }
+}
+
 TEST_P(KeyOverflowTest, ShortRowHasNoOverflow) {
   first_.Release(handles_[0]);
   for (const FileHandle handle : std::span(handles_).subspan(kMappedCount)) {

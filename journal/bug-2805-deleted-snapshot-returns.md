@@ -6,9 +6,15 @@
 
 **Cause.** The schedule created a snapshot whenever its name was missing.
 
-**Fix.** The node that runs the schedules remembers the last completed period of each.
+**Fix.** Before the deletion, the deleting node sets the project's bit for the current hour or day in the epoch record's trailing fields. The schedule reads that record when a
+snapshot is due. A new schedule clears the bit, because a project's id is reused. A node of 0.4.0 drops the bits with its next cut, and the snapshot then returns as before.
 
-**Test.** `tests/regression/bug_2805_deleted_scheduled_snapshot_returns.py`.
+| earlier or rejected | why |
+| --- | --- |
+| The node remembers the last completed period. | The first fix. A restart or a takeover lost it. |
+| A field in the project's entry | 0.4.0 would misread the page. |
+| Keep the deleted entry until the period ends. | `send -i` waits for such an entry to disappear. |
 
-**Open.** After a restart of that node, or a takeover, the snapshot is taken once more. The node cannot tell a deletion from a period that
-began while no node ran. Storing the period needs a field in the project's entry, which format 3 lacks. The case `deletion_outlasts_a_restart` is an expected failure.
+**Cost.** One compare-and-write for such a deletion. The node then reads the epoch record at each heartbeat until the period ends.
+
+**Tests.** `tests/regression/bug_2805_deleted_scheduled_snapshot_returns.py`, and `DeletedPeriodOutlastsATakeoverButNotItsSchedule` with its mutant.

@@ -15,12 +15,25 @@ enum class TreeRemovalState : uint8_t {
   kEnabled,
 };
 
+// The projects whose scheduled snapshot of one hour or day a user has deleted.
+struct DeletedPeriod {
+  bool operator==(const DeletedPeriod&) const = default;
+  [[nodiscard]] bool Contains(uint32_t number, uint16_t project) const {
+    return period_number == number && (project_bits.at(project / 8) >> project % 8 & 1) != 0;
+  }
+
+  // Hours or days since the Unix epoch.
+  uint32_t period_number = 0;
+  // By ProjectId.
+  std::array<uint8_t, 32> project_bits{};
+};
+
 // The current snapshot epoch.
 struct EpochRecord {
   static constexpr RecordType kType = RecordType::kEpoch;
   void Visit(auto& archive) {
     archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch,
-                           tree_removal_state));
+                           tree_removal_state, deleted_hour, deleted_day));
   }
 
   uint32_t epoch = 0;
@@ -31,6 +44,9 @@ struct EpochRecord {
   // The last epoch in which an unlink may have changed a covered leaf without a copy.
   uint32_t last_unlisted_epoch = 0;
   TreeRemovalState tree_removal_state = TreeRemovalState::kDisabled;
+  // Hints for the schedules. The backup may lag, and a node of release 0.4.0 clears them.
+  DeletedPeriod deleted_hour;
+  DeletedPeriod deleted_day;
 };
 
 // Returns the addresses of the epoch record and its backup.

@@ -210,6 +210,24 @@ Task<Status> CatalogEditor::AddSnapshots(std::span<const SnapshotEntry> entries)
   return AddEntries(&CatalogPage::snapshots, entries);
 }
 
+Task<Status> CatalogEditor::ReplaceSnapshots(std::span<const SnapshotEntry> entries) {
+  std::map<size_t, CatalogPage> changed_pages;
+  for (size_t index = 0; index < catalog_->GetPages().size(); ++index) {
+    CatalogPage page = catalog_->GetPages()[index];
+    for (SnapshotEntry& stored : page.snapshots) {
+      if (const auto entry = std::ranges::find(entries, stored.index, &SnapshotEntry::index);
+          entry != entries.end()) {
+        stored = *entry;
+      }
+    }
+    if (page != catalog_->GetPages()[index]) {
+      changed_pages.emplace(index, std::move(page));
+    }
+  }
+  return WritePages(std::move(changed_pages), ReserveAccess::kVolumeReserve,
+                    /*may_omit_copy=*/true);
+}
+
 Task<Status> CatalogEditor::PutUsageBlock(UsageBlockEntry entry) {
   return ReplaceEntry<UsageBlockEntry>(&CatalogPage::usage_blocks, &UsageBlockEntry::key, entry.key,
                                        entry);

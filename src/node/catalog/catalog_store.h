@@ -46,6 +46,8 @@ class CatalogEditor {
   Task<Status> PutSnapshot(SnapshotEntry entry);
   // Adds all of `entries`, which are new. That counts as one change.
   Task<Status> AddSnapshots(std::span<const SnapshotEntry> entries);
+  // Replaces the entry with the index and the size of each of `entries`, also as one change.
+  Task<Status> ReplaceSnapshots(std::span<const SnapshotEntry> entries);
   // This one may take the reserves.
   Task<Status> PutUsageBlock(UsageBlockEntry entry);
   // The entry must exist. Each also frees the entry's block.

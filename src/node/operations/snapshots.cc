@@ -5,6 +5,7 @@
 #include "node/operations/project_root.h"
 #include "node/projects/catalog_limits.h"
 #include "node/projects/snapshot_changes.h"
+#include "node/projects/snapshot_maintenance.h"
 #include "node/volume/backoff.h"
 
 namespace diskbound {
@@ -86,6 +87,7 @@ Task<Status> RemoveSnapshot(Node& node, Session& session, const Credentials& cal
                               "the snapshot {:?} is {}; `diskbound snapshot release` ends that",
                               entry.name, entry.is_held ? "held" : "held as the base of a backup");
         }
+        CO_RETURN_IF_ERROR(co_await SkipScheduledPeriod(session, entry));
         co_return co_await MarkSnapshotAsDeleting(transaction, editor, std::move(entry));
       }));
   // Otherwise this node would copy records for the snapshot until its next periodic read.
@@ -122,6 +124,18 @@ Task<Status> ChangeSchedule(Node& node, Session& session, const Credentials& cal
   }
   CO_RETURN_IF_ERROR(co_await CheckProjectOwner(session, caller, root));
   CO_RETURN_IF_ERROR(co_await CheckSnapshotDirectoryIsFree(node, session, root));
+  // A new schedule starts with the current period, and its project may have reused an id.
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
+  if (const ProjectEntry* const project = catalog->FindProject(root)) {
+    if (project->keep_hourly == 0) {
+      CO_RETURN_IF_ERROR(
+          co_await ResetScheduledPeriod(session, project->id, SnapshotOrigin::kHourly));
+    }
+    if (project->keep_daily == 0) {
+      CO_RETURN_IF_ERROR(
+          co_await ResetScheduledPeriod(session, project->id, SnapshotOrigin::kDaily));
+    }
+  }
   const auto edit = [&](ProjectEntry& entry) {
     entry.keep_hourly = schedule.keep_hourly;
     entry.keep_daily = schedule.keep_daily;

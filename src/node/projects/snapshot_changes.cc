@@ -126,17 +126,24 @@ Task<Result<std::vector<SnapshotEntry>>> BeginSnapshots(Session& session, Catalo
 }
 
 Task<Status> CompleteSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry) {
-  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(entry.epoch));
+  co_return co_await CompleteSnapshots(session, reader, std::span(&entry, 1));
+}
+
+Task<Status> CompleteSnapshots(Session& session, CatalogReader& reader,
+                               std::span<const SnapshotEntry> entries) {
+  CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(entries.front().epoch));
   co_return co_await ChangeCatalog(
       session, reader,
       [&](Transaction& /*transaction*/, const Catalog& catalog,
           CatalogEditor& editor) -> Task<Status> {
-        if (!HasEntry(catalog, entry)) {
-          co_return MakeError(EAGAIN, "the incomplete snapshot {:?} was deleted", entry.name);
+        std::vector<SnapshotEntry> complete(entries.begin(), entries.end());
+        for (SnapshotEntry& entry : complete) {
+          if (!HasEntry(catalog, entry)) {
+            co_return MakeError(EAGAIN, "the incomplete snapshot {:?} was deleted", entry.name);
+          }
+          entry.state = SnapshotState::kComplete;
         }
-        SnapshotEntry complete = entry;
-        complete.state = SnapshotState::kComplete;
-        co_return co_await editor.PutSnapshot(std::move(complete));
+        co_return co_await editor.ReplaceSnapshots(complete);
       });
 }
 

@@ -26,6 +26,9 @@ Task<Result<std::vector<SnapshotEntry>>> BeginSnapshots(Session& session, Catalo
 // Ends the epoch of `entry`, and marks it as complete. Fails with EAGAIN if the cut was cancelled
 // or the entry has been deleted.
 Task<Status> CompleteSnapshot(Session& session, CatalogReader& reader, SnapshotEntry entry);
+// Like CompleteSnapshot for the result of BeginSnapshots, in one transaction.
+Task<Status> CompleteSnapshots(Session& session, CatalogReader& reader,
+                               std::span<const SnapshotEntry> entries);
 
 // Makes `transaction` start the deletion of `entry`.
 Task<Status> MarkSnapshotAsDeleting(Transaction& transaction, CatalogEditor& editor,

@@ -16,6 +16,37 @@ size_t GetKeepCount(const ProjectEntry& project, SnapshotOrigin origin) {
   return origin == SnapshotOrigin::kHourly ? project.keep_hourly : project.keep_daily;
 }
 
+uint32_t GetPeriodNumber(SnapshotOrigin origin, int64_t wall_time) {
+  const std::chrono::hours length(origin == SnapshotOrigin::kHourly ? 1 : 24);
+  return static_cast<uint32_t>(std::chrono::nanoseconds(wall_time) / length);
+}
+
+auto& GetDeletedPeriod(auto& record, SnapshotOrigin origin) {
+  static_assert(sizeof(DeletedPeriod::project_bits) * 8 == kMaxProjectCount);
+  return origin == SnapshotOrigin::kHourly ? record.deleted_hour : record.deleted_day;
+}
+
+Task<Status> SetPeriodDeleted(Session& session, ProjectId project, SnapshotOrigin origin,
+                              int64_t wall_time, bool is_deleted) {
+  const uint32_t number = GetPeriodNumber(origin, wall_time);
+  const auto edit = [&](EpochRecord& record) {
+    DeletedPeriod& period = GetDeletedPeriod(record, origin);
+    if (period.Contains(number, project) == is_deleted) {
+      return false;
+    }
+    if (period.period_number != number) {
+      period = {.period_number = number};
+    }
+    period.project_bits.at(project / 8) ^= 1 << project % 8;
+    return true;
+  };
+  const Result<EpochRecord> record = co_await session.GetRunner().GetEpochGate().EditRecord(edit);
+  // A deletion must work on a damaged or full LUN.
+  co_return record || IsDamage(record) || HasErrorCode(record, ENOSPC)
+      ? Status()
+      : tl::unexpected(record.error());
+}
+
 bool HasLowestLiveSlot(const Membership& membership) {
   const SlotTable& table = membership.GetTable();
   for (SlotIndex index(0); index < membership.GetSlotIndex(); ++index) {
@@ -32,17 +63,17 @@ const SnapshotEntry* FindCompleteSnapshot(const Catalog& catalog, const ProjectE
   return entry != nullptr && entry->state == SnapshotState::kComplete ? entry : nullptr;
 }
 
-// Whether the newest snapshot of the schedule is later than `first`, and is of another period.
-bool IsFollowedByOtherPeriod(const Catalog& catalog, const SnapshotEntry& first,
-                             SnapshotOrigin origin) {
-  const SnapshotEntry* newest = &first;
+const SnapshotEntry* FindNewestSnapshot(const Catalog& catalog, const ProjectEntry& project,
+                                        SnapshotOrigin origin) {
+  const SnapshotEntry* newest = nullptr;
   for (const SnapshotEntry& entry : catalog.GetSnapshots()) {
-    if (entry.project == first.project && entry.origin == origin && entry.epoch > newest->epoch &&
-        entry.state == SnapshotState::kComplete) {
+    if (entry.project == project.id && entry.origin == origin &&
+        entry.state == SnapshotState::kComplete &&
+        (newest == nullptr || entry.epoch > newest->epoch)) {
       newest = &entry;
     }
   }
-  return !newest->name.starts_with(first.name);
+  return newest;
 }
 
 class SnapshotMaintainer {
@@ -70,13 +101,6 @@ class SnapshotMaintainer {
   }
 
  private:
-  struct ScheduleState {
-    // It gets no further snapshot, even if a user deletes its own.
-    std::string completed_period;
-    // A clock that was ahead has used its name.
-    std::string repeated_period;
-  };
-
   // Failures are repeated after the next heartbeat.
   Task<> FinishDeletions(const Catalog& catalog) {
     const Duration timeout = session_.GetVolume().GetTiming().max_call_time;
@@ -121,23 +145,21 @@ class SnapshotMaintainer {
   std::string FindDueName(const Catalog& catalog, const ProjectEntry& project,
                           SnapshotOrigin origin, const std::string& period) {
     if (GetKeepCount(project, origin) == 0) {
-      schedules_.erase({project.root, origin});
       return {};
     }
-    ScheduleState& state = schedules_[{project.root, origin}];
-    if (state.completed_period == period) {
+    const SnapshotEntry* const newest = FindNewestSnapshot(catalog, project, origin);
+    if (newest != nullptr && newest->name.starts_with(period)) {
       return {};
     }
     const SnapshotEntry* existing = FindCompleteSnapshot(catalog, project, period);
     if (existing == nullptr) {
       return period;
     }
-    if (!IsFollowedByOtherPeriod(catalog, *existing, origin)) {
-      state.completed_period = period;
+    if (newest == nullptr || newest->epoch <= existing->epoch) {
       return {};
     }
     // Clocks that differ by less than a heartbeat cause no second snapshot.
-    if (std::exchange(state.repeated_period, period) != period) {
+    if (std::exchange(repeated_periods_[{project.root, origin}], period) != period) {
       return {};
     }
     std::string name;
@@ -163,39 +185,47 @@ class SnapshotMaintainer {
         }
       }
     }
-    for (const auto& [root, entry] : co_await BeginScheduledSnapshots(requests)) {
-      if (const Status status = co_await CompleteSnapshot(session_, reader_, entry); !status) {
-        ReportFailure(entry, status.error());
-      } else {
-        schedules_[{root, entry.origin}].completed_period = GetScheduledName(entry.origin, now);
-      }
+    if (requests.empty()) {
+      co_return;
+    }
+    // A deletion that `catalog` shows has changed the record before.
+    const Result<EpochRecord> record = co_await session_.GetRunner().GetEpochGate().ReadRecord();
+    if (!record) {
+      ReportFailure(requests.front().second, record.error());
+      co_return;
+    }
+    std::erase_if(requests, [&](const auto& request) {
+      const SnapshotOrigin origin = request.second.origin;
+      return GetDeletedPeriod(*record, origin)
+          .Contains(GetPeriodNumber(origin, now), catalog.FindProject(request.first)->id);
+    });
+    if (!requests.empty()) {
+      co_await CreateScheduledSnapshots(requests);
     }
   }
 
-  // Returns the root and the entry of each snapshot that it has begun. They have one epoch, unless
-  // an error, such as a lack of space, prevents beginning all of `requests` together.
-  Task<std::vector<std::pair<InodeId, SnapshotEntry>>> BeginScheduledSnapshots(
-      SnapshotRequests requests) {
-    std::vector<std::pair<InodeId, SnapshotEntry>> begun;
-    if (requests.empty()) {
-      co_return begun;
+  // Creates all of `requests` in one epoch, or none. Only the schedules that release 0.4.0 has
+  // accepted can exceed the catalog, and then the snapshots that fit are created first.
+  Task<> CreateScheduledSnapshots(SnapshotRequests requests) {
+    Result<std::vector<SnapshotEntry>> entries =
+        co_await BeginSnapshots(session_, reader_, requests);
+    const bool has_blocks =
+        session_.GetAllocator().ExpectsSpace(requests.size() + 2 * CatalogRoot::kMaxPageCount);
+    for (size_t count = requests.size() / 2;
+         count > 0 && has_blocks && HasErrorCode(entries, ENOSPC); count /= 2) {
+      entries = co_await BeginSnapshots(session_, reader_, requests.first(count));
     }
-    const auto entries = co_await BeginSnapshots(session_, reader_, requests);
-    if (entries) {
-      for (size_t index = 0; index < requests.size(); ++index) {
-        begun.emplace_back(requests[index].first, (*entries)[index]);
-      }
-    } else if (HasErrorCode(entries, EEXIST) || HasErrorCode(entries, EINVAL)) {
-      // The catalog has changed. The next heartbeat reads it again.
-    } else if (requests.size() == 1) {
-      ReportFailure(requests.front().second, entries.error());
-    } else {
-      for (size_t index = 0; index < requests.size(); ++index) {
-        std::ranges::move(co_await BeginScheduledSnapshots(requests.subspan(index, 1)),
-                          std::back_inserter(begun));
-      }
+    // The catalog has changed. The next heartbeat reads it again.
+    if (HasErrorCode(entries, EEXIST) || HasErrorCode(entries, EINVAL)) {
+      co_return;
     }
-    co_return begun;
+    Status status = entries ? Status() : tl::unexpected(entries.error());
+    if (status) {
+      status = co_await CompleteSnapshots(session_, reader_, *entries);
+    }
+    if (!status) {
+      ReportFailure(requests.front().second, status.error());
+    }
   }
 
   void ReportFailure(const SnapshotEntry& entry, const Error& error) {
@@ -208,8 +238,8 @@ class SnapshotMaintainer {
   Runtime& runtime_;
   // By retention block: when the call that creates an incomplete snapshot has timed out.
   std::map<BlockPointer, Instant> completion_deadlines_;
-  // By the project's root.
-  std::map<std::pair<InodeId, SnapshotOrigin>, ScheduleState> schedules_;
+  // By the project's root: the period whose name a clock that was ahead has used.
+  std::map<std::pair<InodeId, SnapshotOrigin>, std::string> repeated_periods_;
   Instant retry_time_{};
 };
 
@@ -219,6 +249,21 @@ std::string GetScheduledName(SnapshotOrigin origin, int64_t wall_time) {
   return absl::FormatTime(
       origin == SnapshotOrigin::kHourly ? "hourly-%Y-%m-%d-%H" : "daily-%Y-%m-%d",
       absl::FromUnixNanos(wall_time), absl::UTCTimeZone());
+}
+
+Task<Status> SkipScheduledPeriod(Session& session, const SnapshotEntry& snapshot) {
+  const int64_t now = session.GetVolume().GetRuntime().GetWallTime();
+  if (std::ranges::count(kScheduledOrigins, snapshot.origin) == 0 ||
+      !snapshot.name.starts_with(GetScheduledName(snapshot.origin, now))) {
+    co_return Status();
+  }
+  co_return co_await SetPeriodDeleted(session, snapshot.project, snapshot.origin, now,
+                                      /*is_deleted=*/true);
+}
+
+Task<Status> ResetScheduledPeriod(Session& session, ProjectId project, SnapshotOrigin origin) {
+  return SetPeriodDeleted(session, project, origin, session.GetVolume().GetRuntime().GetWallTime(),
+                          /*is_deleted=*/false);
 }
 
 Task<> MaintainSnapshots(Session& session, CatalogReader& reader, MaintenanceStep further_step) {

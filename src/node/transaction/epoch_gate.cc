@@ -9,7 +9,7 @@
 namespace diskbound {
 namespace {
 
-// Every change of the epoch record increases this.
+// Every change of the epoch record increases this, except one of its hints.
 auto GetEpochProgress(const EpochRecord& record) {
   return std::tuple(record.epoch, !record.is_sealing, record.last_unlisted_epoch,
                     record.tree_removal_state);

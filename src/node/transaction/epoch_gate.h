@@ -59,12 +59,13 @@ class EpochGate {
   // Reads the epoch record, or its backup if that is damaged, and advances GetEpoch.
   Task<Result<EpochRecord>> ReadRecord();
 
- private:
   // Returns whether it has changed its argument.
   using RecordEdit = absl::FunctionRef<bool(EpochRecord&)>;
-
-  // Changes the epoch record, and returns its value afterwards.
+  // Changes the epoch record, and returns its value afterwards. Other classes change only its
+  // hints.
   Task<Result<EpochRecord>> EditRecord(RecordEdit edit);
+
+ private:
   // Copies `record`, which has been the epoch record's value, unless the backup is as recent.
   Task<Status> AdvanceBackup(EpochRecord record);
   void ApplyRecord(const EpochRecord& record);

@@ -1,4 +1,5 @@
 // The calls of node/api/projects.h, and the maintenance that follows them.
+#include "format/snapshot_ids.h"
 #include "support/project_fixture.h"
 
 namespace diskbound {
@@ -167,6 +168,86 @@ TEST_P(ProjectAdministrationTest, ScheduleCreatesAndExpiresExceptHeldSnapshots) 
   world_.RunFor(kLeasePeriod);
   EXPECT_THAT(ListSnapshotNames("p"),
               ElementsAre("manual", first_names[1], newest_names[3], testing::_));
+}
+
+// Bug 2805.
+TEST_P(ProjectAdministrationTest, DeletedPeriodOutlastsATakeoverButNotItsSchedule) {
+  MakeProjects({"p", "q"});
+  const auto set_schedule = [&](const std::string& path, uint16_t keep_count) {
+    ASSERT_OK(Run(Projects(second_).SetSchedule(root_, GetId(path), {.keep_daily = keep_count})));
+    world_.RunFor(2 * kLeasePeriod);
+  };
+  set_schedule("p", 3);
+  ASSERT_EQ(DeleteSnapshot("p", ListSnapshotNames("p").at(0)), 0);
+  StallFirst();
+  world_.RunFor(3 * kLeasePeriod);
+  Heal();
+  set_schedule("q", 3);
+  set_schedule("p", 4);
+  EXPECT_THAT(ListSnapshotNames("p"), IsEmpty());
+  EXPECT_EQ(ListSnapshotNames("q").size(), 1);
+
+  set_schedule("p", 0);
+  set_schedule("p", 3);
+  ASSERT_EQ(DeleteSnapshot("p", ListSnapshotNames("p").at(0)), 0);
+  machine_.wall_clock_offset += 24h;
+  world_.RunFor(2 * kLeasePeriod);
+  EXPECT_EQ(ListSnapshotNames("p").size(), 1);
+}
+
+// Bug 2713.
+TEST_P(ProjectAdministrationTest, ScheduledSnapshotsShareAnEpochAcrossATakeover) {
+  const std::vector<std::string> paths = {"a", "b", "c"};
+  MakeProjects(paths);
+  for (const std::string& path : paths) {
+    ASSERT_OK(Run(Projects(second_).SetSchedule(root_, GetId(path), {.keep_hourly = 1})));
+  }
+  const InodeId volume_root = GetId("");
+  world_.RunFor(3 * kLeasePeriod);
+  // The node that runs the schedules stops before each write of the catalog's root in turn.
+  for (int write_count = 1; write_count <= 6; ++write_count) {
+    int remaining_count = write_count;
+    std::string victim;
+    lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+      if (command.kind == Command::Kind::kCompareAndWrite &&
+          command.sector == GetCatalogAddress(first_.GetSuperblock()).sector &&
+          --remaining_count == 0) {
+        victim = command.initiator;
+      }
+      plan.is_held = command.initiator == victim;
+    });
+    machine_.wall_clock_offset += 1h;
+    world_.RunFor(5 * kLeasePeriod);
+    Heal();
+    world_.RunFor(3 * kLeasePeriod);
+    const auto list =
+        Run(Projects(second_).ListProjects(root_, volume_root, {.includes_snapshots = true}));
+    std::set<uint32_t> epochs;
+    for (const auto& project : std::span(list.value().projects).subspan(1)) {
+      epochs.insert(project.snapshots.at(0).epoch);
+    }
+    EXPECT_EQ(epochs.size(), 1) << write_count;
+  }
+}
+
+// Bug 2708.
+TEST_P(ProjectAdministrationTest, IdOfADeletedSnapshotIsStaleAfterTheReuseOfItsIndex) {
+  MakeProjects({"p"});
+  WriteFile("p/file", "data");
+  std::map<SnapshotIndex, InodeId> old_ids;
+  // About 230 random indexes have a repetition.
+  for (;;) {
+    TakeSnapshot("p", "s");
+    const InodeId id = GetId("p/.snapshots/s/file");
+    if (const auto [old, is_new] = old_ids.emplace(GetSnapshotIndex(id), id); !is_new) {
+      EXPECT_EQ(RunForErrno(first_.ReadSnapshotFile(old->second, 0, 4)), ESTALE);
+      EXPECT_EQ(ReadSnapshotTree(first_, "p/.snapshots/s"), (Tree{{"file", "data"}}));
+      EXPECT_EQ(RunForErrno(first_.ReadSnapshotFile(old->second, 0, 4)), ESTALE);
+      break;
+    }
+    ASSERT_EQ(DeleteSnapshot("p", "s"), 0);
+    world_.RunFor(kLeasePeriod / 10);
+  }
 }
 
 TEST_P(ProjectAdministrationTest, PeerContinuesTheScheduleOfADeadNode) {

@@ -31,11 +31,23 @@ A void lock becomes a mark when its journal is closed, and no inode changes then
 | --- | --- |
 | Compare all files after every takeover. | Complete. But one crash a day among hundreds of nodes would end all incremental backups by hints. |
 | Mark the victim's open files at the takeover. | The list omits what was opened since the last heartbeat, and can have 250,000 files. |
-| **Compare all files if the victim has not seen the last cut.** | A seal changes the journal, and only the owner writes the backup, so the recovery compares their epochs. One read per takeover on a volume with snapshots. |
+| Compare all files if the victim has not seen the last cut. | A seal changes the journal, and only the owner writes the backup, so the recovery compares their epochs. One read per takeover on a volume with snapshots. |
 
-The crash of a node that has been idle since the last cut also causes one full comparison. An unmount does not.
-`backup_adds_the_mark_to_a_base_from_before_the_takeover` fails without the fix.
+That comparison of epochs was incomplete. It missed a node that had committed something else after the cut and kept an older lock. Reading the code showed a more ordinary case:
+a lock that is taken *after* the cut made no copy either, so any overwrite that a crash lost within 2 s left the hints without that file.
 
-**Left open.** The node has committed something else after the cut, and still held the older lock when it crashed. That takes a crash within 2 s of the cut, or a writable mapping
-(`backup_adds_the_mark_to_a_base_from_before_the_crash`). Each heartbeat would have to report the epoch of the node's oldest lock, in a new field. A mark that is stored on a full volume
+**Second fix.**
+
+- Taking the write lock of a covered file makes the copy that its first commit would have made. On a full volume it sets `last_unlisted_epoch` instead.
+- Each heartbeat has `min_lock_epoch`, in the slot's trailing fields. The recovery sets `last_unlisted_epoch` if that is older than the journal's epoch. A node of 0.4.0 reports 0, which is safe.
+  A lock counts from before its transaction, because a heartbeat can fall between the commit and its answer.
+- The hints are also incomplete while such a slot is in recovery, since the journal closes before the record changes.
+
+An idle node takes the epoch from the catalog that it reads every lease period, so its crash no longer causes a full comparison.
+
+**Tests.** Three in `ChangeHintsTest`, two mutants, and `backup_adds_the_mark_to_a_base_from_before_the_crash`.
+
+**Cost.** The copy moves from the commit to the lock, and a lock without a write now makes one.
+
+**Left open.** A mark that is stored on a full volume
 still has no copy: the only alternative is to wait for space.

@@ -98,13 +98,16 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
                .orphan_appends = {UINT32_MAX, UINT64_MAX},
                .move_number = UINT32_MAX,
                .pending_frees = {UINT32_MAX, UINT32_MAX},
-               .blocking_incarnation = Incarnation(UINT32_MAX)};
+               .blocking_incarnation = Incarnation(UINT32_MAX),
+               .min_lock_epoch = UINT32_MAX};
   slot.open_inodes.resize(Slot::kMaxOpenInodeCount);
-  EXPECT_EQ(MeasureEncoding(slot), 465);
-  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 465);
+  EXPECT_EQ(MeasureEncoding(slot), 469);
+  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 469);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
-  EXPECT_EQ(MeasureEncoding(EpochRecord{.tree_removal_state = TreeRemovalState::kEnabled}), 15);
+  EpochRecord epoch_record;
+  epoch_record.deleted_day.project_bits.fill(UINT8_MAX);
+  EXPECT_EQ(MeasureEncoding(epoch_record), 87);
   EXPECT_EQ(
       MeasureEncoding(ScrubResult{.path_hash = UINT64_MAX,
                                   .position = std::string(ScrubResult::kMaxPositionSize, 'p')}),

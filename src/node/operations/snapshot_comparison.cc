@@ -2,6 +2,7 @@
 #include "base/concurrency.h"
 #include "base/coverage.h"
 #include "node/api/backups.h"
+#include "node/membership/slot_table.h"
 #include "node/operations/call.h"
 #include "node/projects/change_hints.h"
 #include "node/projects/copy_search.h"
@@ -36,6 +37,14 @@ Task<Result<std::vector<InodeBlock>>> ListUnretainedOrphans(Node& /*node*/, Sess
 }
 
 Task<Status> CheckChangesAreListed(Node& /*node*/, Session& session, uint32_t old_epoch) {
+  // A recovery sets `last_unlisted_epoch` after it has closed the journal, and before it ends.
+  CO_ASSIGN_OR_RETURN(const SlotTable slots, co_await ReadSlotTable(session.GetVolume()));
+  for (const SlotIndex index : slots.GetIndexes()) {
+    if (const Slot& slot = slots[index].value;
+        slot.state == SlotState::kRecovering && slot.min_lock_epoch <= old_epoch) {
+      co_return MakeError(ENOENT, "the takeover of slot {} has not ended", index);
+    }
+  }
   CO_ASSIGN_OR_RETURN(const EpochRecord record,
                       co_await session.GetRunner().GetEpochGate().ReadRecord());
   co_return record.last_unlisted_epoch <= old_epoch

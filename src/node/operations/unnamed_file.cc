@@ -50,7 +50,7 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
   CO_RETURN_IF_ERROR(co_await AdmitNewFile(node, session, *file, directory));
-  node.locks.Adopt(session, file, std::move(inode));
+  node.locks.Adopt(session, file, std::move(inode), session.AddLockReference());
   file->buffer->GetLockedInode().SetUnstored(
       std::make_unique<UnstoredInode>(session, id, unnamed, acl));
   // Permission checks find an ACL only through a stored inode.

@@ -174,15 +174,20 @@ class CopyPlan {
       visible.has_lost_writes = inode.has_lost_writes;
     }
     const bool is_visible = visible != GetSnapshotFields(inode);
-    if (!is_visible && !is_last_unlink) {
+    // The lock becomes a mark if its holder dies, and the change hints need a copy to show that.
+    const bool takes_lock = changed.writer != kNoIncarnation && changed.writer != inode.writer;
+    if (!is_visible && !is_last_unlink && !takes_lock) {
       co_return Status();
     }
     CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
                         co_await coverage_.ResolveInode(id, inode, ChangesEntry(inode.parent, id)));
-    if (is_visible) {
+    if (is_visible || (takes_lock && session_.GetAllocator().ExpectsSpace(1))) {
       AddIfCovered({change, membership.has_confirmed_parent ? inode.parent : InodeId(), membership,
                     birth_epoch});
     } else if (coverage_.FindNewestEpoch(membership, birth_epoch, epoch_)) {
+      if (takes_lock) {
+        co_return co_await session_.GetRunner().GetEpochGate().RecordUnlistedChange(epoch_);
+      }
       change.changed->SetBody(EncodeBody(changed));
     }
     co_return Status();

@@ -48,6 +48,17 @@ class ChangeHintsTest : public ProjectFixture {
     return FormatHints(Run(Backups(second_).ListChangeHints(caller, GetId("p"), MakeRequest())));
   }
 
+  // Leaves `first_` with the write lock of `path`.
+  void LockFile(const std::string& path) {
+    const FileHandle handle = Run(first_.Open(root_, GetId(path), O_WRONLY)).value();
+    CHECK(Run(Append(first_, handle, "lost")));
+  }
+  void TakeOverFirst() {
+    StallFirst();
+    world_.RunFor(3 * kLeasePeriod);
+    Heal();
+  }
+
   std::map<InodeId, std::string> directory_paths_;
 };
 INSTANTIATE_TEST_SUITE_P(Fencing, ChangeHintsTest, testing::Values(false), GetFencingModeName);
@@ -134,6 +145,40 @@ TEST_P(ChangeHintsTest, AreIncompleteOnlyIfAFileWithSeveralLinksHasChanged) {
   WriteFile("p/c/1", "new");
   TakeSnapshot("p", "new");
   EXPECT_EQ(ListHints(), Hints({"incomplete"}));
+}
+
+// Bug 2615. The takeover marks the file without a commit.
+TEST_P(ChangeHintsTest, NameAFileThatADeadNodeHasLockedAfterTheCut) {
+  WriteFiles("p/c", 2);
+  TakeSnapshot("p", "old");
+  WriteFiles("q", 1);
+  world_.RunFor(kLeasePeriod);
+  LockFile("p/c/0");
+  TakeOverFirst();
+  TakeSnapshot("p", "new");
+  EXPECT_EQ(ListHints(), Hints({"p:c", "p/c:0"}));
+}
+
+TEST_P(ChangeHintsTest, AreIncompleteIfADeadNodeHasKeptALockAcrossTheCut) {
+  WriteFiles("p/c", 1);
+  LockFile("p/c/0");
+  TakeSnapshot("p", "old");
+  WriteFiles("q", 1);
+  // The node heartbeats and copies its journal, but does not commit the write yet.
+  world_.RunFor(kLeasePeriod / 10 - std::chrono::milliseconds(200));
+  TakeOverFirst();
+  TakeSnapshot("p", "new");
+  EXPECT_EQ(ListHints(), Hints({"incomplete"}));
+}
+
+TEST_P(ChangeHintsTest, StayCompleteAfterTheTakeoverOfAnIdleNode) {
+  TakeSnapshot("p", "first");
+  WriteFiles("p/c", 1);
+  TakeSnapshot("p", "old");
+  world_.RunFor(2 * kLeasePeriod);
+  TakeOverFirst();
+  TakeSnapshot("p", "new");
+  EXPECT_EQ(ListHints(), Hints());
 }
 
 TEST_P(ChangeHintsTest, FetchReturnsOnlyWhatTheCallerMayRead) {

@@ -15,6 +15,16 @@ bool HasOverlappingChange(const CachedFile& file, ByteRange range) {
       file.changes, [&](const RangeRequest& change) { return change.range.Overlaps(range); });
 }
 
+// Whether a page read, or with a `read_size` of 0 a pin, takes the write lock. A crash marks the
+// locked files, so a node that restores the expired sizes of all files spares those without pages.
+bool NeedsWriteLock(const CachedFile& file, size_t read_size) {
+  const bool restores_size = read_size == 0 && !file.has_pages &&
+                             file.exact_size_request_count == 0 &&
+                             file.bounds->max_size >= file.expired_size;
+  // The first store to a clean page sends no request.
+  return !file.read_write_handles.empty() && !restores_size;
+}
+
 // Returns when `is_done` holds. Fails with EAGAIN once a shrink pins the pages.
 Task<Status> WaitUnlessPinned(CachedFile& file, absl::FunctionRef<bool()> is_done) {
   const CallContext& context = co_await GetCallContext();
@@ -154,6 +164,12 @@ Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
     co_return MakeError(EAGAIN);
   }
   const PreparedPages pages = *FindPinnedPages(read.file);
+  // The pin lacks the write lock, whose holder may be waiting for a drop that the pin delays.
+  if (pages.version && read.size > 0 && NeedsWriteLock(read.file, read.size)) {
+    CountBranch("cache.pin_lacks_write_lock");
+    UnpinPages(read.file);
+    co_return MakeError(EAGAIN);
+  }
   read.request.is_outdated = false;
   const ReadOptions options{.version = pages.version};
   Result<ReadResult> result =
@@ -172,8 +188,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
 Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
   CachedFile& file = read.file;
   read.request.is_outdated = false;
-  // The first store to a clean page sends no request.
-  const bool is_writable = !file.read_write_handles.empty();
+  const bool is_writable = NeedsWriteLock(file, read.size);
   const uint64_t end_offset = read.size > 0 ? read.request.range.end : UINT64_MAX;
   const uint64_t begin_offset = read.size > 0 ? read.request.range.begin : UINT64_MAX;
   CO_ASSIGN_OR_RETURN(PreparedPages pages,
@@ -183,7 +198,7 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
   // The writers for which the read has waited have all asked for a drop.
   if (read.request.outdated_time < pages.read_time &&
       !HasOverlappingChange(file, read.request.range) &&
-      is_writable == !file.read_write_handles.empty()) {
+      is_writable == NeedsWriteLock(file, read.size)) {
     read.request.is_outdated = false;
   }
   // A pin needs a version, because only writable pages keep the write lock on this node.

@@ -15,14 +15,17 @@ bool HasOverlappingChange(const CachedFile& file, ByteRange range) {
       file.changes, [&](const RangeRequest& change) { return change.range.Overlaps(range); });
 }
 
-// Whether a page read, or with a `read_size` of 0 a pin, takes the write lock. A crash marks the
-// locked files, so a node that restores the expired sizes of all files spares those without pages.
-bool NeedsWriteLock(const CachedFile& file, size_t read_size) {
-  const bool restores_size = read_size == 0 && !file.has_pages &&
-                             file.exact_size_request_count == 0 &&
-                             file.bounds->max_size >= file.expired_size;
-  // The first store to a clean page sends no request.
-  return !file.read_write_handles.empty() && !restores_size;
+// Whether the next pin of `file` omits the write lock. A crash marks the locked files, so a node
+// that restores the expired sizes of all files spares the idle ones without pages. The growth of
+// another one could fail a first page read (MayShrinkDamagePages).
+Task<bool> MayPinWithoutLock(CachedFile& file, Duration min_idle_time) {
+  if (file.has_pages || file.exact_size_request_count > 0 ||
+      file.bounds->max_size < file.expired_size) {
+    co_return false;
+  }
+  const Result<Attributes> attributes = co_await file.peek_attributes();
+  co_return attributes && !attributes->is_write_locked && !file.has_pages &&
+      attributes->change_time < file.runtime.GetWallTime() - min_idle_time.count();
 }
 
 // Returns when `is_done` holds. Fails with EAGAIN once a shrink pins the pages.
@@ -165,7 +168,7 @@ Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
   }
   const PreparedPages pages = *FindPinnedPages(read.file);
   // The pin lacks the write lock, whose holder may be waiting for a drop that the pin delays.
-  if (pages.version && read.size > 0 && NeedsWriteLock(read.file, read.size)) {
+  if (pages.version && read.size > 0 && !read.file.read_write_handles.empty()) {
     CountBranch("cache.pin_lacks_write_lock");
     UnpinPages(read.file);
     co_return MakeError(EAGAIN);
@@ -187,8 +190,13 @@ Task<Result<ReadResult>> KernelCache::TryReadPinnedPages(const PageRead& read) {
 
 Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
   CachedFile& file = read.file;
+  const bool omits_lock =
+      read.size == 0 && !file.read_write_handles.empty() &&
+      co_await MayPinWithoutLock(file, filesystem_.GetSuperblock().lease_period / 4);
   read.request.is_outdated = false;
-  const bool is_writable = NeedsWriteLock(file, read.size);
+  // The first store to a clean page sends no request.
+  const auto needs_lock = [&] { return !file.read_write_handles.empty() && !omits_lock; };
+  const bool is_writable = needs_lock();
   const uint64_t end_offset = read.size > 0 ? read.request.range.end : UINT64_MAX;
   const uint64_t begin_offset = read.size > 0 ? read.request.range.begin : UINT64_MAX;
   CO_ASSIGN_OR_RETURN(PreparedPages pages,
@@ -197,8 +205,7 @@ Task<Result<PreparedPages>> KernelCache::PreparePages(const PageRead& read) {
                                                             begin_offset, read.caller)));
   // The writers for which the read has waited have all asked for a drop.
   if (read.request.outdated_time < pages.read_time &&
-      !HasOverlappingChange(file, read.request.range) &&
-      is_writable == NeedsWriteLock(file, read.size)) {
+      !HasOverlappingChange(file, read.request.range) && is_writable == needs_lock()) {
     read.request.is_outdated = false;
   }
   // A pin needs a version, because only writable pages keep the write lock on this node.

@@ -12,3 +12,6 @@
 `TruncationToZeroSucceedsBesideAStalledHolderAndIsPushedLater` required the bug, and is replaced by those.
 
 **Cost.** A truncation to size 0 takes one more read, or one more recall if a peer has the file open.
+
+**Open.** If the LUN refuses reads for a lease period after the commit, the call gives `EIO` although it has emptied the file (`OpenBugTruncatingOpenFailsAfterItsCommit`).
+Success would promise that peers have the new size, and a refusal, unlike an outage, need never end. So the call keeps the one error that allows an effect.

@@ -21,3 +21,4 @@ repeats the call.
 Beside a peer that exchanged a file and a directory in a loop, 12 of 225 such calls gave `EISDIR` or `ENOTDIR`, and 22 of 288 with 0.3.2. Nothing is changed.
 The target's first lookup is always a revalidation, which turns `ESTALE` into another lookup. Failing that one too would only replace the error by `ESTALE`
 whenever the repetition loses the race as well. Answering with the source's node id would fix it, but the node cannot always tell that the source's lookup belongs to the same call.
+`rename_of_name_to_itself` is an expected failure.

@@ -32,3 +32,9 @@ The wrong guess was that command counts were the whole cost. Each holder of the 
 
 A key for which peers wait only briefly would avoid those delays. It was not built: it needs a clock, and every node that extends a file beside a peer's write-only descriptor would commit each write.
 Even with [the cheaper push](cheap-size-pushes.md), that allows 240 writes a second instead of 30,000.
+
+## Why no exact fix is free of those waits
+
+`FIONREAD`, a cached `statx`, the position of a first append and the check of a `SEEK_END` offset read the kernel's size without a request. So that size must change before the peer's call returns.
+A peer cannot tell a slow node from a failed one, so it must wait for each node with such a descriptor, up to its takeover, or leave the size old. That holds however it finds those nodes.
+The search by creation stamp that [ended bug 904](bug-904-descriptor-after-peer-chown.md#write-only-creations) costs a publish nothing, but would bring back these waits, and a commit for each growing write.

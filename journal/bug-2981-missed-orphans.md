@@ -45,3 +45,4 @@ The mark only adds refusals, and only for a process that has inherited another m
 **Cost.** Two `prlimit` calls and two reads of `/proc` in each `ReadLockOrigin`, and one walk of a process's descendants at its first lock.
 
 **Left open.** A worker that resets the limit, as `pam_limits` can, has only the earlier rules (`2440.unmarked_worker_below_undetectable_subreaper`). So has a service that systemd starts for the holder.
+Such a service inherits nothing from the holder, and `/proc` does not record who has asked for it. So it equals an unrelated service, and only a refusal of every process on the node would stop it.

@@ -8,3 +8,5 @@
   and the store was lost, where it now gives SIGBUS.
 - **Not fixed.** Linux refuses the `open` or the `execve`, whichever comes later. No key says that a peer has an `O_RDWR` descriptor.
 - **Test.** `tests/regression/bug_966_load_from_running_program.py`, an expected failure.
+- **Rejected by reading.** Such a key would end only with the RELEASE, which the kernel sends after `close` has returned. A peer's `execve` of a freshly linked program could then give a false `ETXTBSY`,
+  and would wait for the takeover of a failed node that still lists the key.

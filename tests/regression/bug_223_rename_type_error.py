@@ -29,3 +29,23 @@ def check_rename_succeeds(cluster):
         if get_outcome(exchange_paths, source, other) == "ok":
             get_outcome(os.mkdir, target)
         expect_equal(call.receive_outcome(), "ok", f"the result of rename {index}")
+
+
+def repeat_exchange(first, second, deadline):
+    while time.monotonic() < deadline:
+        exchange_paths(first, second)
+
+
+@register_case(wrong_result=r"the errors of rename: \{'E(ISDIR|NOTDIR)'", is_intermittent=True)
+def check_rename_of_name_to_itself(cluster):
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
+    write_file(f"{peer}/name", b"")
+    os.mkdir(f"{peer}/other")
+    cluster.inject_fault("--initiator", "node", "--kind", "read", "--latency", "5ms")
+    deadline = time.monotonic() + 3
+    exchanges = BackgroundCall(repeat_exchange, f"{peer}/name", f"{peer}/other", deadline)
+    outcomes = set()
+    while time.monotonic() < deadline:
+        outcomes.add(get_outcome(os.rename, f"{node}/name", f"{node}/name"))
+    assert exchanges.receive_outcome() == "ok"
+    expect_equal(outcomes & {"EISDIR", "ENOTDIR"}, set(), "the errors of rename")

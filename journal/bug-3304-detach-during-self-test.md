@@ -7,4 +7,4 @@ A loop that detaches a mount within 50 ms of its appearance gave that exit code 
 
 **Fix.** The list has it.
 
-**Test.** That test of `MountTest` meets the race only by chance. No test forces it.
+**Test.** `regression.3304.*` stops the helper until the mount has been detached, and gives that message without the fix.

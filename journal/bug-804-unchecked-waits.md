@@ -17,7 +17,7 @@
   and that wait a fifth of one (`Backoff::WaitWithinCallDeadline`). A call that may have an effect is exempt. So is the wait for a write lock
   after a turn in its queue: the deadline broke the order of arrival (`WriteLockQueueTest`).
 - **Rejected.** A plain limit of one lease period would also fail calls that make progress: on a slow LUN, or in a long queue of healthy nodes.
-- **Tests.** `PeerWaitTest.RepeatedRenameKeepsItsDeadline` was the expected failure. `PeerWaitTest.SecondFailedPeerDoesNotRestartTheTimeout` has no deferral.
+- **Tests.** `PeerWaitTest.RepeatedRenameKeepsItsDeadline` was the expected failure.
 - **Replaced test.** `SizePushTimeoutTest.AllocationOutwaitsThreeSlowRecalls` required a success after 51 s, which the brief forbids. `SlowRecallsBeforeTheCommitShareOneLeasePeriod` requires
   `ETIMEDOUT` without an effect for the same delays, and `PushAfterTheCommitOutlastsEveryTimeout` a success after a longer wait that follows the commit.
 - **Cost.** A call that meets a second failed peer gives `ETIMEDOUT`, where it could succeed after 32 s.

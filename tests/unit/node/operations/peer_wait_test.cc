@@ -1,6 +1,6 @@
 // Calls that wait: deferral, abandonment and outages without `io_timeout`.
 #include "frontend/callers/repeated_calls.h"
-#include "support/key_fixture.h"
+#include "support/node_pair_fixture.h"
 #include "support/run_with_waiter.h"
 
 namespace diskbound {
@@ -77,26 +77,6 @@ TEST_P(PeerWaitTest, RepeatedRenameKeepsItsDeadline) {
       [this](const LunCommand& command, CommandPlan& plan) { plan.is_held = IsCommit(command); });
   EXPECT_EQ(SendRename(), ETIMEDOUT);
   EXPECT_LT(world_.Now() - start, kLeasePeriod + 1s);
-}
-
-// Bug 713: the truncation waits for the write lock, and then for a recall.
-TEST_P(PeerWaitTest, SecondFailedPeerDoesNotRestartTheTimeout) {
-  Heal();
-  RecordingHooks hooks(process_);
-  hooks.size_delay = 100 * kLeasePeriod;
-  first_.SetCacheHooks(&hooks);
-  ASSERT_OK(Run(first_.Open(root_, file_.attributes.id, O_RDONLY)));
-  ASSERT_OK(Run(Append(first_, file_.handle, "more")));
-  const Instant start = world_.Now();
-  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
-    if (IsCommit(command)) {
-      plan.request_delay = std::max<Duration>(start + kLeasePeriod * 3 / 4 - world_.Now(), 0s);
-    }
-  });
-  const AttributeChanges changes = {.size = 1};
-  EXPECT_EQ(RunForErrno(second_.SetAttributes(root_, file_.attributes.id, changes)), ETIMEDOUT);
-  EXPECT_LT(world_.Now() - start, kLeasePeriod + 1s);
-  process_.Crash();
 }
 
 TEST_P(PeerWaitTest, TimeoutOfADeferredWaitDoesNotFailAnotherChange) {

@@ -176,15 +176,6 @@ Task<Result<bool>> TakeAllowance(Node& node, Session& session, uint64_t block_co
 
 }  // namespace
 
-uint64_t GetRootReserveSize(uint64_t capacity) {
-  constexpr uint64_t kGigabyteBlockCount = 1'000'000'000 / kBlockSize;
-  // The writes that peers have not reported yet would use up a smaller reserve. Other users must
-  // still be able to work on a volume that is 95% full.
-  return capacity < kGigabyteBlockCount
-             ? 0
-             : std::clamp(kGigabyteBlockCount, capacity / 100, capacity / 50);
-}
-
 Task<Status> CheckRootReserve(Node& node, Session& session, const Credentials& caller,
                               uint64_t block_count) {
   const std::optional<uint64_t> required_count =

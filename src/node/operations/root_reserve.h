@@ -3,11 +3,9 @@
 
 #include "node/api/types.h"
 #include "node/operations/node.h"
+#include "node/space/root_reserve_size.h"
 
 namespace diskbound {
-
-// Returns that part of a volume of `capacity` blocks, in blocks.
-uint64_t GetRootReserveSize(uint64_t capacity);
 
 // Precedes a creation or write of `block_count` blocks, outside a transaction. Fails as
 // Allocator::Reserve does if `caller` would use the reserve.

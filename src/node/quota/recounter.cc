@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "node/projects/snapshot_changes.h"
 #include "node/quota/usage_reader.h"
+#include "node/space/root_reserve_size.h"
 #include "node/versions/epoch_reader.h"
 
 namespace diskbound {
@@ -15,9 +16,13 @@ namespace {
 constexpr uint32_t kSatisfiedRequestEpoch = 1;
 
 // The snapshot of a count retains deleted files and copies of records, which may be all that fills
-// the volume.
+// the volume. For other users than root, it is full less than a write above root's reserve.
 Status CheckSpaceForCount(Session& session) {
-  return session.GetAllocator().ExpectsSpace(1) ? Status() : MakeError(ENOSPC);
+  const Allocator& allocator = session.GetAllocator();
+  const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
+  const bool is_full_for_users = reserve > 0 && allocator.GetSummary().available_block_count <
+                                                    reserve + 2 * kMaxTransferSize / kBlockSize;
+  return allocator.ExpectsSpace(1) && !is_full_for_users ? Status() : MakeError(ENOSPC);
 }
 
 }  // namespace

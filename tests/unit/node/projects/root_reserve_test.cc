@@ -1,6 +1,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/concurrency.h"
+#include "base/coverage.h"
+#include "node/api/projects.h"
 #include "support/scenario_support.h"
 
 namespace diskbound {
@@ -145,6 +147,20 @@ TEST_F(RootReserveTest, UserMapsNoHolesOnceStoresHaveReachedTheReserve) {
   EXPECT_THAT(read_last_page(root_), Succeeds());
   EXPECT_TRUE(HasErrorCode(read_last_page(user_), ENOSPC));
   node_.Release(file.handle);
+}
+
+// Bug 3643.
+TEST_F(RootReserveTest, CountReleasesItsSnapshotOnceUsersHaveNoSpace) {
+  const uint64_t reserve = GetSpace().root_block_count;
+  SetAvailableBlockCount(reserve + 100);
+  TakeBranchCounts();
+  ASSERT_OK(Run(Projects(node_).RecountProject(root_, directory_)));
+  world_.RunFor(kLeasePeriod / 2);
+  EXPECT_EQ(GetBranchCount("quota.recount_cancelled"), 1);
+  EXPECT_EQ(GetBranchCount("quota.project_counted"), 0);
+  SetAvailableBlockCount(2 * reserve);
+  world_.RunFor(5 * kLeasePeriod);
+  EXPECT_GT(GetBranchCount("quota.project_counted"), 0);
 }
 
 TEST_F(RootReserveTest, UserGetsNoTimeoutWhileRootReplacesFiles) {

@@ -21,5 +21,10 @@ a damaged ancestor and the damaged journal of a slot's previous owner. The known
 (`RecountRequestTest.AncestorIsUnreadableDuringAWrite` and `IncompleteCountIsRepeated`).
 
 **Still open.** A request that a full volume or a damaged catalog cannot take stays in memory, and ends with its node. It cannot precede the change, since a deletion must
-not wait for the blocks of a catalog page. A flag in the slot, which a recovery turns into a request for every project, would shrink the loss to one heartbeat
-interval. That is the fix to try, and was not built.
+not wait for the blocks of a catalog page. Seed 350000735 showed that at commit f502a18a, as 1 of 4,000 new seeds: the catalog is unreadable, and all nodes
+crash. The simulator's check has no exemption for it. Neither option below was built.
+
+| option | verdict |
+| --- | --- |
+| A flag in the slot, which a recovery turns into a request for every project | It still loses the requests of the last heartbeat interval. |
+| Store the epoch in the epoch record before the commit, like `last_unlisted_epoch`, and recount each project whose count is older | The fix to try: it needs no block and survives any crash. An ancestor that only seems unreadable, through a stale record, must not cause such a recount of all projects. |

@@ -268,4 +268,4 @@ These are unreviewed.
 - A seed's bound on lost attempts has the mutant `lost_attempts_are_bounded`, for which it fails at least 12 of the first 60 seeds.
 - `EachWriteOfASyncIsRepeatedAfterADeferredError` covers the data write, the intent and the commit. If every new block's write gets the error, the pool runs out and `fsync` fails.
 - The simulator checks bug 1509 (`lost_write_refuses_transactions` fails 64 of 500 seeds) and the stored marks of bug 2615. Only 1 of 500 seeds catches `snapshot_keeps_mark`, so that mutant names a scripted test.
-- The history checker accepts two more documented errors ([bugs 3500 and 3501](bug-3500-checker-rejects-documented-errors.md)).
+- The history checker accepts three more documented errors ([bugs 3500 to 3502](bug-3500-checker-rejects-documented-errors.md)).

@@ -7,7 +7,13 @@ import dataclasses
 import math
 import sys
 
-from history import FAULT_ERRORS, FAULT_WORKLOAD, FULL_VOLUME_ERRORS, load_history
+from history import (
+    FAULT_ERRORS,
+    FAULT_WORKLOAD,
+    FULL_VOLUME_ERRORS,
+    UNKNOWN_ERRORS,
+    load_history,
+)
 from recorder import WORKLOADS
 
 MAX_PRINTED_VIOLATION_COUNT = 5
@@ -123,6 +129,35 @@ def list_lock_intervals(operations):
     return intervals
 
 
+def may_rename_marked_file(call, operations, faults):
+    """Whether `call` renames a file of the `settled` workload whose creator has had a fault.
+
+    A file from open(2) starts with its write lock, so a takeover can give it the mark of lost writes.
+    """
+    if (call.function, call.arguments) != ("change_presence", (False, "rename")):
+        return False
+    changes = [
+        change
+        for change in operations
+        if (change.function, change.key) == (call.function, call.key)
+    ]
+    removals = [
+        change
+        for change in changes
+        if change.is_success and not change.arguments[0] and change.end < call.start
+    ]
+    return any(
+        create.arguments == (True, "open")
+        and (create.is_success or create.result in UNKNOWN_ERRORS)
+        and create.start < call.end
+        and not any(create.end < removal.start for removal in removals)
+        and fault.key in (None, create.node_index)
+        and are_concurrent(fault, dataclasses.replace(create, end=call.end))
+        for create in changes
+        for fault in faults
+    )
+
+
 def find_unexplained_eio(operations, faults, all_operations=()):
     """A call on a node without a fault may wait for other nodes, but then fails with ETIMEDOUT."""
     if not faults:
@@ -169,6 +204,7 @@ def find_unexplained_eio(operations, faults, all_operations=()):
             # An append times out with EIO.
             or (call.function == "append_cell" and has_faulty_peer)
             or may_have_lost_lock(call)
+            or may_rename_marked_file(call, operations, faults)
         )
 
     return [

@@ -424,6 +424,41 @@ class CheckerTest(unittest.TestCase):
         ):
             self.assertFalse(is_explained(dataclasses.replace(write, **fields)), fields)
 
+    def test_eio_of_a_rename_needs_a_fault_of_the_node_that_created_its_file(self):
+        def build_change(client, arguments, start, result=None):
+            return Operation(
+                client,
+                "settled",
+                "0/name",
+                "change_presence",
+                arguments,
+                start,
+                start + 2,
+                result,
+            )
+
+        def is_explained(*calls, method="rename", victim="1", fault_start=13):
+            fault = Operation(
+                "", "faults", victim, "restart_node", (2,), fault_start, fault_start + 2
+            )
+            removal = build_change("2/a", (False, method), 40, "EIO")
+            return not find_unexplained_eio([*calls, removal], [fault])
+
+        create = build_change("1/a", (True, "open"), 10)
+        self.assertTrue(is_explained(create))
+        self.assertFalse(is_explained(create, method="link"))
+        self.assertFalse(is_explained(create, victim="3"))
+        self.assertFalse(is_explained(create, fault_start=5))
+        self.assertFalse(is_explained(create, build_change("3/a", (False, "link"), 20)))
+        for fields in (
+            {"result": "EEXIST"},
+            {"arguments": (True, "symlink")},
+            {"key": "1/name"},
+        ):
+            self.assertFalse(
+                is_explained(dataclasses.replace(create, **fields)), fields
+            )
+
     def test_timeout_with_eio_needs_a_fault_of_the_callers_node(self):
         call = Operation(
             "1/a", "overwrite", "", "write_cells", (), 10, 20, "EIO", duration=4.1

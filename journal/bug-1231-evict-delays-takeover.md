@@ -11,7 +11,8 @@
 
 **Rejected.** Keeping the count of missed heartbeats itself would make all peers assist at once, and race with the preemption by `evict`.
 
-**What remains.** An eviction in the slot's backup still waits the full 16 s.
+**What remains.** An eviction in the slot's backup still waits the full 16 s. The earlier count cannot shorten that: a sector that is damaged for one node may be intact for its owner, whose
+heartbeats there renew its kernel's caches unseen. Only the takeover's announcement in the journal stops them. Other calls get `ETIMEDOUT` meanwhile.
 
 **Test.** `bug_1231_evict_delays_takeover.py`.
 

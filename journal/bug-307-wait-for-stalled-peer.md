@@ -43,7 +43,7 @@ Each of these conditions prevents a needless loss:
 **Tests.** `StalledNodeTest`, `StallDetectorTest`, and `307.page_fault_beside_stalled_writer`, which was an expected failure. The mutants are in `waits.toml`.
 
 **Cost.** The stalled node loses its unsynced writes and its locks, and reports that. This includes a stall of all plain writes on the whole LUN, if the waiter sends none.
-A slot has 4 more bytes, which 0.4.0 ignores.
+Every page read counts as a page fault, also one for `sendfile` or a read-ahead. A slot has 4 more bytes, which 0.4.0 ignores.
 
 **Still open.** A helper process that is stopped between the recall and the push (`SizePushTimeoutTest.OpenBugStallAfterTheCommitExceedsTheLeasePeriod`): a kernel call can
 block for many harmless reasons, so its duration is no evidence. A stall on both nodes ends only with `io_timeout`.

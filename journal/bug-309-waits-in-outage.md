@@ -16,7 +16,10 @@ which failed `SpacePressureTest`.
 still run. `flock -w` exited late because its `close` waited for the mutex of the cancelled attempt. A `close` that can end no lock
 no longer takes it.
 
-**Open.** A page fault still waits without limit. A command that stalls while others of its kind are answered fails its call only
-after two lease periods (`stall_of_one_sector`, an expected failure).
+**Third fix.** A command that stalled while others of its kind were answered failed its call only after two lease periods. A call without an effect now times out once it
+and one of the node's commands have both lasted `io_timeout` (`StallDetector`). Calls share commands, so any command counts: beside a stalled one, `io_timeout` also ends a
+wait for a peer. `stall_of_one_sector` was the expected failure. `RefusedFlockConversionHasOneTimeout` had relied on the bug, and now runs with a longer `io_timeout` and the same limit.
+
+**Open.** A page fault still waits for the LUN without limit, because a timeout would raise SIGBUS.
 
 **Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5, and two fail without the second fixes.

@@ -99,9 +99,9 @@ def check_stall_of_writes_only(cluster):
     expect_timeout(os.fsync, descriptor)
 
 
-@register_case(wrong_result="stat: 'BLOCKED',")
+@register_case()
 def check_stall_of_one_sector(cluster):
-    """The LUN answers the node's other reads, so io_timeout never expires."""
+    """The LUN answers the node's other reads. Without io_timeout, the call would last 40 s."""
     node = start_node_with_timeout(cluster)
     peer = cluster.mount_node("peer")
     write_file(f"{peer}/file", b"data")

@@ -9,10 +9,14 @@ using enum OperationType;
 
 class TimedOutCallTest : public FencingModeTest {
  protected:
-  static SimulatedClusterOptions GetSlowDeviceOptions() {
+  explicit TimedOutCallTest(bool has_short_io_timeout = true)
+      : cluster(1, GetSlowDeviceOptions(has_short_io_timeout)) {}
+
+  static SimulatedClusterOptions GetSlowDeviceOptions(bool has_short_io_timeout) {
     SimulatedClusterOptions options = GetOptions(2);
     options.lun.command_timeout = 10 * options.format.lease_period;
-    options.io_timeout = options.format.lease_period / 5;
+    options.io_timeout =
+        has_short_io_timeout ? options.format.lease_period / 5 : options.format.lease_period * 2;
     return options;
   }
 
@@ -29,7 +33,7 @@ class TimedOutCallTest : public FencingModeTest {
         {.type = kSetLock, .opener = &owner, .lock = {.kind = LockKind::kFlock, .mode = mode}});
   }
 
-  SimulatedCluster cluster{1, GetSlowDeviceOptions()};
+  SimulatedCluster cluster;
   const EntryName entry = {cluster.GetRoot(), "file"};
   const Operation* opener = nullptr;
   bool has_delayed_read = false;
@@ -53,7 +57,13 @@ TEST_P(TimedOutCallTest, FailedOpenDoesNotCountAsAHandleWithALostLock) {
   EXPECT_EQ(cluster.Run(0, rename).error, 0);
 }
 
-TEST_P(TimedOutCallTest, RefusedFlockConversionHasOneTimeout) {
+// A short io_timeout would end the call during its delayed read.
+class DelayedCallTest : public TimedOutCallTest {
+ protected:
+  DelayedCallTest() : TimedOutCallTest(/*has_short_io_timeout=*/false) {}
+};
+
+TEST_P(DelayedCallTest, RefusedFlockConversionHasOneTimeout) {
   const Operation& peer = cluster.Run(1, {.type = kOpen, .inode = opener->inode, .flags = O_RDWR});
   ASSERT_EQ(SetFlock(*opener, LockMode::kShared).error, 0);
   ASSERT_EQ(SetFlock(peer, LockMode::kShared).error, 0);
@@ -101,6 +111,7 @@ TEST_P(TimedOutCallTest, ExtendingWriteCommitsBesideAnUnreadableKeyList) {
   EXPECT_EQ(cluster.Run(1, {.type = kGetAttributes, .inode = opener->inode}).attributes.size, 2);
 }
 
+INSTANTIATE_TEST_SUITE_P(Fencing, DelayedCallTest, testing::Bool(), GetFencingModeName);
 INSTANTIATE_TEST_SUITE_P(Fencing, TimedOutCallTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

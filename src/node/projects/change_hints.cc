@@ -37,8 +37,7 @@ void ChangeHintFinder::AddName(DirectoryHints& hints, std::string name) {
 }
 
 Task<Result<std::optional<Inode>>> ChangeHintFinder::ReadOldDirectory(InodeId id) {
-  const Result<Inode> inode =
-      co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), old_epoch_);
+  const Result<Inode> inode = co_await ReadInodeAtEpoch(reader_, id, old_epoch_);
   const Result<Inode> any_version =
       HasErrorCode(inode, ESTALE) ? co_await reader_.ReadValue<Inode>(id.GetAddress()) : inode;
   if (any_version && any_version->birth_epoch > old_epoch_) {
@@ -105,8 +104,7 @@ Task<Status> ChangeHintFinder::AddBucketCopy(const RecordCopy& copy) {
 
 // The leaves show a change of its links, and its removal.
 Task<Status> ChangeHintFinder::CheckFileUnchanged(InodeId id, const Inode& inode) {
-  const Result<Inode> current =
-      co_await ReadValueAtEpoch<Inode>(reader_, id.GetAddress(), new_epoch_);
+  const Result<Inode> current = co_await ReadInodeAtEpoch(reader_, id, new_epoch_);
   const uint64_t key = reader_.GetVolume().GetSuperblock().volume_key;
   const bool is_unchanged =
       current && ComputeFingerprint(*current, key) == ComputeFingerprint(inode, key);

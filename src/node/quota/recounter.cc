@@ -204,8 +204,7 @@ Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
       },
       .read_inode = [&](InodeId id) -> Task<Result<Inode>> {
         CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
-        Result<Inode> inode =
-            co_await ReadValueAtEpoch<Inode>(session.GetReader(), id.GetAddress(), snapshot.epoch);
+        Result<Inode> inode = co_await ReadInodeAtEpoch(session.GetReader(), id, snapshot.epoch);
         damage = IsDamage(inode) ? tl::unexpected(inode.error()) : damage;
         co_return inode;
       }};

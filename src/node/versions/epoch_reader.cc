@@ -125,4 +125,13 @@ Task<Result<Bytes>> ReadBodyAtEpoch(RecordReader& reader, RecordAddress address,
   }
 }
 
+Task<Result<Inode>> ReadInodeAtEpoch(RecordReader& reader, InodeId id, uint32_t epoch) {
+  CO_ASSIGN_OR_RETURN(Bytes body, co_await ReadBodyAtEpoch(reader, id.GetAddress(), epoch));
+  // GetSnapshotBody returns an empty leaf for the tombstone of any record.
+  if (body == EncodeBody(LeafBucket())) {
+    co_return MakeError(ESTALE, "inode {} has been freed", id.block);
+  }
+  co_return RecordVersion{.address = id.GetAddress(), .body = std::move(body)}.Decode<Inode>();
+}
+
 }  // namespace diskbound

@@ -26,10 +26,8 @@ Task<Result<std::optional<RecordCopy>>> ReadCopyBlock(Volume& volume, BlockNumbe
 Task<Result<std::optional<RecordCopy>>> ReadTaggedCopy(Volume& volume, RecordAddress source,
                                                        VersionTag tag);
 
-template <typename Body>
-Task<Result<Body>> ReadValueAtEpoch(RecordReader& reader, RecordAddress address, uint32_t epoch) {
-  CO_ASSIGN_OR_RETURN(Bytes body, co_await ReadBodyAtEpoch(reader, address, epoch));
-  co_return RecordVersion{.address = address, .body = std::move(body)}.Decode<Body>();
-}
+// Like ReadBodyAtEpoch, for an inode that the snapshot need not contain. Fails with ESTALE if the
+// inode `id` has been freed.
+Task<Result<Inode>> ReadInodeAtEpoch(RecordReader& reader, InodeId id, uint32_t epoch);
 
 }  // namespace diskbound

@@ -499,9 +499,9 @@ Task<Status> CorrectParent(Node& node, Session& session, const Credentials& call
   CO_RETURN_IF_ERROR(co_await change.Run([&](Transaction& transaction) -> Task<Status> {
     previous_parent.reset();
     EntryEditor editor(session, node.trie, transaction);
-    CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
     CO_ASSIGN_OR_RETURN(const EntryEditor::Position position,
                         co_await LocateExistingEntry(node, editor, caller, entry));
+    CO_ASSIGN_OR_RETURN(Inode inode, co_await ReadEntryInode(transaction, id));
     const Inode original = inode;
     CorrectEntryFields(session, id, entry, inode);
     // A file from an earlier format is right without its entry.
@@ -687,6 +687,8 @@ Task<Result<std::string>> Filesystem::RepairEntry(const Credentials& caller, Ent
       co_return std::string();
     }
   }
+  // The records of a directory that has been removed meanwhile also count as damaged.
+  CO_RETURN_IF_ERROR(co_await RunCall<FindEntryForRepair>(*node_, CallType::kQuery, caller, entry));
   // The catalog and the snapshots name the inode, which a rebuild would replace.
   if (const Result<CatalogPointer> catalog = co_await node_->catalog.Read();
       catalog && (*catalog)->FindProject(found.inode) != nullptr) {

@@ -316,7 +316,10 @@ Task<Result<DirectoryEntry>> Filesystem::FindDamagedFile(const Credentials& call
   if (!is_damaged) {
     co_return MakeError(EALREADY);
   }
-  co_return found;
+  // An inode that has been unlinked meanwhile also counts as damaged.
+  EntryName found_entry = entry;
+  found_entry.expected_inode = found.inode;
+  co_return co_await RunCall<FindEntryForRepair>(*node_, CallType::kQuery, caller, found_entry);
 }
 
 Task<Result<std::string>> Filesystem::IsolateFile(const Credentials& caller, EntryName entry,

@@ -1,4 +1,6 @@
 // diskbound remove-tree: removes directories with everything in them, through a mount.
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "cli/command.h"
@@ -18,8 +20,14 @@ Status RequestTreeRemoval(std::string text) {
     return MakeError(EINVAL, "expected a path that ends with the name of a directory");
   }
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  RETURN_IF_ERROR(CallNode(parent, admin_protocol::kRemoveTree, NodeAccess::kChange,
-                           Bytes(name.begin(), name.end()), ErrorSubject::kArgument));
+  const Result<Bytes> result = CallNode(parent, admin_protocol::kRemoveTree, NodeAccess::kChange,
+                                        Bytes(name.begin(), name.end()), ErrorSubject::kArgument);
+  // The kernel sends no removal probe for a removed `parent`, which the node reports as EACCES.
+  struct stat attributes{};
+  if (HasErrorCode(result, EACCES) && lstat(text.c_str(), &attributes) != 0 && errno == ENOENT) {
+    return MakeError(ENOENT);
+  }
+  RETURN_IF_ERROR(result);
   return {};
 }
 

@@ -24,12 +24,27 @@ using project_protocol::UsageState;
 
 constexpr size_t kMaxListReadCount = 64;
 
-Result<ProjectId> ChooseProjectId(const Catalog& catalog) {
+Task<Status> WaitForSnapshotErasure(Session& session) {
+  co_await session.GetChannel().Sleep(session.GetVolume().GetTiming().heartbeat_interval);
+  co_return Status();
+}
+
+// Makes `transaction` repeat if each unused id still has snapshots that are being erased.
+Result<ProjectId> ChooseProjectId(Session& session, Transaction& transaction,
+                                  const Catalog& catalog) {
+  bool has_unused_id = false;
   for (ProjectId id = kVolumeProject + 1; id < kMaxProjectCount; ++id) {
-    if (catalog.FindProject(id) == nullptr &&
-        std::ranges::count(catalog.GetSnapshots(), id, &SnapshotEntry::project) == 0) {
+    if (catalog.FindProject(id) != nullptr) {
+      continue;
+    }
+    if (std::ranges::count(catalog.GetSnapshots(), id, &SnapshotEntry::project) == 0) {
       return id;
     }
+    has_unused_id = true;
+  }
+  if (has_unused_id) {
+    transaction.GetRecalls().tasks.push_back(WaitForSnapshotErasure(session));
+    return MakeError(ErrorKind::kUnavailable);
   }
   return MakeError(ENOSPC, "the volume has {} projects, which is the limit", kMaxProjectCount);
 }
@@ -104,7 +119,7 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
           co_return MakeError(EEXIST, "already the root of a project");
         }
         if (directory != volume_root) {
-          CO_ASSIGN_OR_RETURN(entry.id, ChooseProjectId(catalog));
+          CO_ASSIGN_OR_RETURN(entry.id, ChooseProjectId(session, transaction, catalog));
           CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, directory, entry.id));
         }
         entry.requested_count_epoch = transaction.GetEpoch() + 1;

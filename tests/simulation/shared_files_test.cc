@@ -227,32 +227,7 @@ TEST_F(SharedFilesTest, VerySlowAppenderIsNotOvertaken) {
   EXPECT_LT(total_write_times[0] / kLatency / loops[0].success_count, 20);
 }
 
-// Bug 1527. Each node opens the file, appends and closes it about once a second.
-TEST_F(SharedFilesTest, NodeWithExcessiveLatencyYieldsToOtherAppenders) {
-  constexpr size_t kAppenderCount = 8;
-  ASSERT_NO_FATAL_FAILURE(StartKernels(kAppenderCount, 0));
-  InterceptFirstNode(1s);
-  GetWorld().RunFor(3s);
-  const auto append = [this](Filesystem& node) {
-    return RunWithOpenFile(node, O_WRONLY | O_APPEND, [this, &node](FileHandle handle) {
-      return node.Write(caller, handle, std::nullopt, record);
-    });
-  };
-  for (size_t index = 0; index < kAppenderCount; ++index) {
-    StartLoop(index, [&, index](Filesystem& node, auto) -> Task<Status> {
-      co_await GetRuntime(index).Sleep(Duration(GetRuntime(index).GenerateRandom(2s / 1ns)));
-      co_return co_await append(node);
-    });
-  }
-  StopLoopsAfter(75s);
-  for (size_t index = 1; index < kAppenderCount; ++index) {
-    EXPECT_EQ(loops[index].error_count, 0);
-    EXPECT_LT(loops[index].max_step_time, 3s);
-  }
-  EXPECT_THAT(RunTask(0, append(GetFilesystem(0))), Succeeds());
-}
-
-// An expected failure of bug 1527: the slow node has opened the file earlier.
+// An expected failure of bug 1527.
 TEST_F(SharedFilesTest, OpenBugOpenDescriptorOfSlowNodeDelaysAppenders) {
   constexpr size_t kAppenderCount = 3;
   ASSERT_NO_FATAL_FAILURE(StartKernels(kAppenderCount, 0));

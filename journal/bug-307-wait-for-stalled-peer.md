@@ -20,30 +20,24 @@ half of the promise, and kills a process whose load would have succeeded after t
 
 **Cost.** One more recall per such change while a peer has the file open, except for a continuous writer.
 
-## The second fix: the stalled node withholds its heartbeats
+## Undone fix: the stalled node withholds its heartbeats (commit e99e0892)
 
-A call in a phase without a retryable error (`CallContext::unretryable_start_time`) makes its node name the awaited peer in `Slot::blocking_incarnation`. The named node
-withholds its heartbeats while the device leaves one of its commands unanswered. An ordinary takeover follows 18 to 19 s after the start of the stall.
+A page fault, a `close` or a push after a commit made its node name the awaited peer in its slot. The named node withheld its heartbeats while the device left one of its commands
+unanswered, and resumed if that command was answered. An ordinary takeover thus ended the wait within a lease period, and the expected failures of 307 and 308 passed.
+An independent model tester then showed three failures on mounts, with the default lease period:
 
-| option | why not |
+| bug | faults | result | cause |
+| --- | --- | --- | --- |
+| 3740 | One write stalls for 10 s beside a peer's page fault. From second 9 on, heartbeats take 10 s. | A takeover, with the loss of locks and unsynced writes, against promise B11. | The pause uses up the margin that a late heartbeat needs. |
+| 3745 | Reads of an unrelated inode stall, while a peer maps a file that the node overwrites. | The same loss. | Nothing linked the stalled command to the wait, and ordinary waits of 250 ms counted. |
+| 3743 | The polls of 6 or 8 readers stall. | `close` gave `EIO` after 40 s. With one or two readers it succeeded within 20 s. | A slot named one peer at a time. |
+
+A loss is worse than a wait, so the fix was undone. `StallDetector` remains for [309](bug-309-waits-in-outage.md).
+
+**No pause can keep both promises.** To end the wait within 20 s, the last heartbeat must precede second 4. If the command is answered at second 10, and the next heartbeat takes 10 s,
+it arrives 16 s after that one. A pause that starts only after a stall of over 10 s would end the wait after about 27 s, but a later answer would race the takeover in the same way.
+
+| other option | why not |
 | --- | --- |
-| The waiter evicts the peer. | It cannot tell a stalled peer from a slow one, or from the deadlock of 304. An eviction also waits 16 s for the victim's kernel caches. |
+| The waiter evicts the peer. | It cannot tell a stalled peer from a slow one, and an eviction waits 16 s more for the victim's kernel caches. |
 | A node stops when a recall has been unserved for a lease period. | It does not see the recall if its polls stall. The takeover would come after 36 s, and a starved process would lose its lease. |
-| A node stops at any stalled command, or for any waiting peer. | It would lose unsynced writes although the peer's `ETIMEDOUT` keeps the promise. |
-| **It pauses its heartbeats early, and resumes if the command is answered.** | Chosen. The pause overlaps the 16 s, and a shorter stall costs nothing. |
-
-Each of these conditions prevents a needless loss:
-
-- The same command must stay unanswered. After its answer one heartbeat is sent, so commands that all take 10 s cause no takeover.
-- Time in the node's own admission queue does not count, so neither does an overload.
-- A command that has timed out counts only while its repetition is unanswered too. One lost command thus causes no takeover.
-- A node whose last heartbeat was late withholds none, so the 10 s of promise B11 keep their margin.
-- A waiter whose own commands stall names nobody, because the whole LUN may be at fault.
-
-**Tests.** `StalledNodeTest`, `StallDetectorTest`, and `307.page_fault_beside_stalled_writer`, which was an expected failure. The mutants are in `waits.toml`.
-
-**Cost.** The stalled node loses its unsynced writes and its locks, and reports that. This includes a stall of all plain writes on the whole LUN, if the waiter sends none.
-Every page read counts as a page fault, also one for `sendfile` or a read-ahead. A slot has 4 more bytes, which 0.4.0 ignores.
-
-**Still open.** A helper process that is stopped between the recall and the push (`SizePushTimeoutTest.OpenBugStallAfterTheCommitExceedsTheLeasePeriod`): a kernel call can
-block for many harmless reasons, so its duration is no evidence. A stall on both nodes ends only with `io_timeout`.

@@ -14,11 +14,5 @@ no error of it can be retried, and a success would promise a commit and a push t
 **Test.** `tests/regression/bug_308_append_timeout.py`. The synchronous case fails on 9daeea5, the asynchronous one on 653f0d1, and `close` and
 `partly_stored_asynchronous_append` are expected failures.
 
-## `close`
-
-The push of a `close` now counts as [a phase without a retryable error](bug-307-wait-for-stalled-peer.md#the-second-fix-the-stalled-node-withholds-its-heartbeats). It continues until the
-stalled peer has been taken over, and then succeeds. `ETIMEDOUT` was rejected: it says that the call had no effect, and a program that then repeats its append duplicates it.
-`EIO` remains at `io_timeout`, and after two lease periods beside a peer that the device answers.
-
-**Tests.** `308.close_beside_stalled_reader`, which was an expected failure, and `StalledNodeTest.CloseBesideStalledPollsSucceedsWithinALeasePeriod`. The history checker again rejects `EIO`
-from `close` on a node without a fault, as before commit ab185049.
+**Undone fix for `close`.** It waited for [the takeover of the stalled peer](bug-307-wait-for-stalled-peer.md#undone-fix-the-stalled-node-withholds-its-heartbeats-commit-e99e0892), and then succeeded.
+Without that takeover, the history checker must still accept its `EIO` after a lease period beside a peer's fault. `ETIMEDOUT` would deny the effect, and a program that then repeats its append would duplicate it.

@@ -38,14 +38,6 @@ struct Timing {
   Duration max_steady_heartbeat_delay = takeover_delay * 3 / 4;
   // Without a renewal for this long, a node expects its takeover.
   Duration renewal_overdue_time = takeover_delay - heartbeat_interval * 3;
-  // A node withholds its heartbeats once a command has been unanswered for `min_stall_time`, if a
-  // peer has reported within `blocking_report_lifetime` that this node blocks one of its calls.
-  Duration min_stall_time = heartbeat_interval * 2;
-  Duration blocking_report_lifetime = lease_period / 2;
-  // How long a call without a retryable error waits before its node reports the peer.
-  Duration blocking_report_delay = heartbeat_interval / 4;
-  // A command that has timed out is repeated within this time, or never.
-  Duration max_command_retry_delay = heartbeat_interval;
   Duration space_pressure_duration = heartbeat_interval * 3;
   Duration bandwidth_sample_interval = heartbeat_interval * 4;
 
@@ -125,6 +117,8 @@ struct Timing {
   Duration max_overdue_wait_time = lease_period - takeover_delay;
   // After this long, a create proceeds without a permit.
   Duration max_admission_wait_time = lease_period / 2;
+  // A command that has timed out is repeated within this time, or never.
+  Duration max_command_retry_delay = heartbeat_interval;
   Duration command_timeout = lease_period * 3 / 4;
   Duration tool_poll_interval = heartbeat_interval / 2;
 };
@@ -144,11 +138,6 @@ static_assert(IsStrictlyIncreasing({kMinTiming.max_slot_damage_time,
 // A steadily late heartbeat does not time out, and one that times out can be repeated in time.
 static_assert(IsStrictlyIncreasing({kMinTiming.max_steady_heartbeat_delay,
                                     kMinTiming.command_timeout, kMinTiming.takeover_delay}));
-// One report causes no takeover, and the takeover of a stalled node precedes the end of the wait.
-static_assert(kMinTiming.blocking_report_lifetime < kMinTiming.takeover_delay);
-static_assert(kMinTiming.min_stall_time + kMinTiming.heartbeat_interval +
-                  kMinTiming.takeover_delay <
-              kMinTiming.lease_period);
 // A read lease outlasts the next heartbeat, and has ended before a takeover.
 static_assert(IsStrictlyIncreasing({kMinTiming.heartbeat_interval + kMinTiming.max_report_delay,
                                     kMinTiming.read_lease_duration, kMinTiming.read_lease_wait_time,

@@ -98,11 +98,10 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
                .orphan_appends = {UINT32_MAX, UINT64_MAX},
                .move_number = UINT32_MAX,
                .pending_frees = {UINT32_MAX, UINT32_MAX},
-               .blocking_incarnation = Incarnation(UINT32_MAX),
                .min_lock_epoch = UINT32_MAX};
   slot.open_inodes.resize(Slot::kMaxOpenInodeCount);
-  EXPECT_EQ(MeasureEncoding(slot), 469);
-  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 469);
+  EXPECT_EQ(MeasureEncoding(slot), 465);
+  EXPECT_EQ(MeasureEncoding(SlotBackup{slot}), 465);
   EXPECT_EQ(MeasureEncoding(VolumeRecord{.additional_lun_count = UINT16_MAX}), 25);
   EXPECT_EQ(MeasureEncoding(SizeLabel{UINT64_MAX}), 9);
   EpochRecord epoch_record;

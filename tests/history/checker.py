@@ -197,12 +197,15 @@ def find_unexplained_eio(operations, faults, all_operations=()):
             # A peer can remove an inode between its lookup and its use, unless it is open.
             return call.function not in DESCRIPTOR_FUNCTIONS
         has_faulty_peer = any(are_concurrent(fault, call) for fault in faults)
+        is_peer_timeout = has_faulty_peer and call.duration >= lease_period
         if call.result == "EFAULT":
-            return has_faulty_peer and call.duration >= lease_period
+            return is_peer_timeout
         return (
             call.function in SYNC_FUNCTIONS
             # An append times out with EIO.
             or (call.function == "append_cell" and has_faulty_peer)
+            # So does a close that pushes the file's size to a stalled peer.
+            or (call.function == "close_file" and is_peer_timeout)
             or may_have_lost_lock(call)
             or may_rename_marked_file(call, operations, faults)
         )

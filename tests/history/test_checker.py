@@ -486,6 +486,20 @@ class CheckerTest(unittest.TestCase):
                 not find_unexplained_eio([call], [fault]), is_explained, fault
             )
 
+    def test_timeout_of_a_close_needs_a_lease_period_and_a_concurrent_fault(self):
+        for duration, start, is_explained in (
+            (2.1, 15, True),
+            (1.9, 15, False),
+            (2.1, 25, False),
+        ):
+            call = Operation(
+                "1/a", "overwrite", "", "close_file", (), 10, 20, "EIO", duration
+            )
+            fault = Operation("", "faults", "2", "stall_node", (2,), start, start + 10)
+            self.assertEqual(
+                not find_unexplained_eio([call], [fault]), is_explained, (call, fault)
+            )
+
     def test_descriptor_error_needs_a_fault_of_its_node_since_the_open(self):
         for function, error in (
             ("read_and_close_file", "ESTALE"),

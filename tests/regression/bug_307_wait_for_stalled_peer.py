@@ -35,7 +35,7 @@ def load_first_bytes(descriptor):
     return Mapping(descriptor, is_writable=False).load_bytes(0, 3)
 
 
-@register_case()
+@register_case(wrong_result="the load gives BLOCKED")
 def check_page_fault_beside_stalled_writer(cluster):
     node, peer = cluster.start_nodes("node", "peer")
     write_file(f"{peer}/file", b"old")

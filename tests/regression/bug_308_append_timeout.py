@@ -53,7 +53,7 @@ def check_asynchronous_append(cluster):
     )
 
 
-@register_case()
+@register_case(wrong_result="close gives EIO", is_intermittent=True)
 def check_close_beside_stalled_reader(cluster):
     """The peer's open commits the growth, whose push the close then waits for."""
     node, peer = cluster.start_nodes("node", "peer")

@@ -20,13 +20,8 @@ class PeerRequest {
   // Damage only delays the request, because the peer repairs its record.
   Task<Result<bool>> Poll() {
     session_.GetStatistics().awaited_incarnation = holder_;
-    const Volume& volume = session_.GetVolume();
-    if (const std::optional<Instant> start = (co_await GetCallContext()).unretryable_start_time;
-        start && volume.GetRuntime().Now() - *start >= volume.GetTiming().blocking_report_delay) {
-      session_.GetMembership().ReportBlockingPeer(holder_);
-    }
     Result<bool> is_served =
-        co_await ReadAndPost(volume.GetSuperblock().GetRequestListAddress(slot_));
+        co_await ReadAndPost(session_.GetVolume().GetSuperblock().GetRequestListAddress(slot_));
     if (IsDamage(is_served)) {
       is_served = co_await ReadAndPostInSpareList();
     }

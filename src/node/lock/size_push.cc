@@ -38,14 +38,11 @@ Task<> PushSizeAfterDelay(Session& session, std::shared_ptr<File> file) {
 
 // A call that has taken effect cannot report a timeout, which would promise that it had none.
 Task<Status> RecallSizeKeyAfterCommit(Session& session, File& file, SizeRecall recall) {
-  CallContext& call = co_await GetCallContext();
-  if (call.MayHaveEffect()) {
-    call.unretryable_start_time = session.GetVolume().GetRuntime().Now();
-  }
+  const CallContext& call = co_await GetCallContext();
   Status status;
   do {
     status = co_await RecallSizeKey(session, file, recall);
-  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.unretryable_start_time &&
+  } while (HasErrorKind(status, ErrorKind::kUnavailable) && call.MayHaveEffect() &&
            !call.IsCancelled());
   co_return status;
 }

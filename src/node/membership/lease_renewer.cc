@@ -1,7 +1,5 @@
 #include "node/membership/lease_renewer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/coverage.h"
 #include "format/slot_state.h"
 
@@ -51,9 +49,6 @@ Task<> LeaseRenewer::Run() {
   next_counted_time_ = runtime.Now() + interval;
   Instant undamaged_time = runtime.Now();
   while (!channel_.IsRevoked() && CheckOwnership(detector_.GetTable()[slot_index_].value)) {
-    if (!co_await WithholdHeartbeatDuringStall()) {
-      break;
-    }
     const Status status = co_await SendHeartbeat(sector_series_, &LeaseRenewer::RenewSlot);
     const bool is_damaged = IsDamage(status) || detector_.GetTable()[slot_index_].is_damaged;
     if (!status || is_damaged) {
@@ -99,9 +94,6 @@ void LeaseRenewer::StartBackupHeartbeats() {
 
 Task<> LeaseRenewer::RunBackupHeartbeats() {
   while (needs_backup_ && !channel_.IsRevoked()) {
-    if (!co_await WithholdHeartbeatDuringStall()) {
-      break;
-    }
     CountBranch("membership.backup_heartbeat");
     const Status status = co_await SendHeartbeat(backup_series_, &LeaseRenewer::RenewBackup);
     is_backup_damaged_ = IsDamage(status);
@@ -109,45 +101,6 @@ Task<> LeaseRenewer::RunBackupHeartbeats() {
   }
   is_backup_damaged_ = false;
   is_backup_running_ = false;
-}
-
-std::optional<Instant> LeaseRenewer::FindStallStart() {
-  const Timing& timing = volume_.GetTiming();
-  const std::optional<Instant> start =
-      volume_.GetDevice().FindStallStart(timing.max_command_retry_delay);
-  return start && volume_.GetRuntime().Now() - *start >= timing.min_stall_time ? start
-                                                                               : std::nullopt;
-}
-
-bool LeaseRenewer::IsBlockingPeer() {
-  for (const SlotEntry& peer : detector_.GetTable()) {
-    if (IsLive(peer) && peer.value.blocking_incarnation == slot_.value.incarnation) {
-      blocking_report_time_ = std::max(blocking_report_time_, peer.image_time);
-    }
-  }
-  return blocking_report_time_ && volume_.GetRuntime().Now() - *blocking_report_time_ <
-                                      volume_.GetTiming().blocking_report_lifetime;
-}
-
-Task<Status> LeaseRenewer::WithholdHeartbeatDuringStall() {
-  const Timing& timing = volume_.GetTiming();
-  const std::optional<Instant> stall_start = FindStallStart();
-  // If heartbeats are late too, the device is slow, and a pause would add to their delay.
-  if (!stall_start || last_delay_ >= timing.heartbeat_interval || !IsBlockingPeer()) {
-    co_return Status();
-  }
-  CountBranch("membership.heartbeat_withheld");
-  spdlog::warn("node {:?} withholds its heartbeats: a peer waits for it, and a command is stalled",
-               slot_.value.node_name);
-  // After the answer to that command, one heartbeat is sent even if later commands are stalled.
-  do {
-    detector_.NotifyRenewal(/*is_counted=*/false);
-    if (!co_await channel_.Sleep(timing.reread_interval)) {
-      co_return MakeError(ErrorKind::kRevoked);
-    }
-    CO_RETURN_IF_ERROR(CheckOwnership(detector_.GetTable()[slot_index_].value));
-  } while (FindStallStart() == stall_start && IsBlockingPeer());
-  co_return Status();
 }
 
 Task<> LeaseRenewer::SleepUntilDue(const HeartbeatSeries& series) {
@@ -183,11 +136,6 @@ Task<Status> LeaseRenewer::SendHeartbeat(HeartbeatSeries& series, WriteFunction 
   next.needs_space = pressure_.IsSignaledLocally();
   next.needs_space_urgently = pressure_.IsUrgentLocally();
   next.unlisted_key_rows = unlisted_key_rows_;
-  next.blocking_incarnation = std::exchange(blocking_incarnation_, kNoIncarnation);
-  // The whole LUN may be stalled then, which must not cost the peer its unsynced writes.
-  if (next.blocking_incarnation != kNoIncarnation && FindStallStart()) {
-    next.blocking_incarnation = kNoIncarnation;
-  }
   next.statistics.heartbeat_delay_microseconds =
       std::min<int64_t>(last_delay_.count() / 1000, UINT32_MAX);
   callbacks_.describe_node(next);

@@ -10,11 +10,6 @@ namespace diskbound {
 // A heartbeat waits for other I/O for at most a quarter of an interval. While the slot's sector is
 // late or fails, the heartbeats also go to the slot's backup, so that one sector costs neither the
 // lease nor the progress of grace periods.
-//
-// A page fault, a close and the push of a committed size have no retryable error. If such a call
-// of a peer waits for this node while the device answers this node's heartbeats but not some other
-// command, the heartbeats pause until that command is answered. A short stall thus costs nothing,
-// and a long one ends with an ordinary takeover.
 class LeaseRenewer {
  public:
   struct Callbacks {
@@ -45,8 +40,6 @@ class LeaseRenewer {
   }
   // Sets the bit of `row` in Slot::unlisted_key_rows of every later heartbeat.
   void AddUnlistedKeyRow(uint32_t row);
-  // Sets Slot::blocking_incarnation in the next heartbeat, unless this node's commands stall too.
-  void ReportBlockingPeer(Incarnation peer) { blocking_incarnation_ = peer; }
   [[nodiscard]] uint64_t GetReservationKey() const { return reservation_key_; }
   // Puts the keys into every later heartbeat.
   void SetReservationKeys(uint64_t key, uint64_t second_key);
@@ -75,12 +68,6 @@ class LeaseRenewer {
   void StartBackupHeartbeats();
   Task<> RunBackupHeartbeats();
   Task<Status> SendHeartbeat(HeartbeatSeries& series, WriteFunction write);
-  // Returns the start of a stall of one of this node's commands, if it has lasted `min_stall_time`.
-  std::optional<Instant> FindStallStart();
-  // Whether a peer has recently reported this incarnation in Slot::blocking_incarnation.
-  bool IsBlockingPeer();
-  // Returns when a heartbeat may be sent. Fails with kRevoked after a takeover.
-  Task<Status> WithholdHeartbeatDuringStall();
   Task<> SleepUntilDue(const HeartbeatSeries& series);
   // Has the detector read the slot table, and count `time` if it begins a new heartbeat interval.
   void NotifyDetector(Instant time);
@@ -115,9 +102,6 @@ class LeaseRenewer {
   // report.
   uint64_t keys_report_number_ = 0;
   uint32_t unlisted_key_rows_ = 0;
-  Incarnation blocking_incarnation_;
-  // When this node first read the latest heartbeat of a peer that it blocks.
-  std::optional<Instant> blocking_report_time_;
   bool needs_backup_ = false;
   bool is_backup_running_ = false;
   bool is_backup_damaged_ = false;

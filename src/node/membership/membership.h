@@ -50,7 +50,6 @@ class Membership {
   // See LeaseRenewer.
   [[nodiscard]] Instant GetOverdueTime() const { return renewer_.GetOverdueTime(); }
   void AddUnlistedKeyRow(uint32_t row) { renewer_.AddUnlistedKeyRow(row); }
-  void ReportBlockingPeer(Incarnation peer) { renewer_.ReportBlockingPeer(peer); }
 
   // See KeyRotator.
   [[nodiscard]] bool CanRotateKey() const { return rotator_.CanRotateKey(); }

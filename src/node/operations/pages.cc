@@ -78,8 +78,6 @@ Task<Result<PreparedPages>> PreparePages(Node& node, Session& session, FileHandl
                                          uint64_t begin_offset, const Credentials& caller) {
   CO_ASSIGN_OR_RETURN(const HandlePointer opened, node.files.GetHandle(handle));
   const std::shared_ptr<File>& file = opened->file;
-  // The kernel would turn a timeout into SIGBUS.
-  (co_await GetCallContext()).unretryable_start_time = node.volume.GetRuntime().Now();
   CO_RETURN_IF_ERROR(co_await node.file_keys.AcquirePageKey(session, file));
   ClaimTable::Handle claim;
   for (Backoff backoff(node.volume, kWaiterPollFactor);;) {

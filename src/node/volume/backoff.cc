@@ -38,7 +38,7 @@ Task<Status> Backoff::WaitWithinCallDeadline() {
   const CallContext& call = co_await GetCallContext();
   const Timing& timing = volume_.GetTiming();
   // As in Wait, a node that was itself paused gets one retry.
-  if (call.call_timer != nullptr && !call.MayHaveEffect() && !call.unretryable_start_time &&
+  if (call.call_timer != nullptr && !call.MayHaveEffect() &&
       GetElapsedTime() >= timing.max_overdue_wait_time &&
       call.call_timer->GetElapsedTime() >= timing.lease_period && ++overdue_wait_count_ > 1) {
     CountBranch("call.deadline_expired");

@@ -46,7 +46,7 @@ class Backoff {
   Task<Status> Wait();
 
   // Like Wait, for a wait for one peer. It also fails if the current call has lasted a lease period
-  // and can still return a retryable error, once GetElapsedTime() reaches `max_overdue_wait_time`.
+  // and has no effect yet, once GetElapsedTime() reaches `max_overdue_wait_time`.
   Task<Status> WaitWithinCallDeadline();
 
   // Records progress, after which the wait may last another lease period.

@@ -71,7 +71,7 @@ TEST_P(SizePushTimeoutTest, PushAfterTheCommitOutlastsEveryTimeout) {
   EXPECT_EQ(hooks_.sizes[file_], 100);
 }
 
-// An expected failure: the device answers the peer, whose kernel calls stall after the commit.
+// An expected failure: after the commit, only an eviction of the peer could end the wait.
 TEST_P(SizePushTimeoutTest, OpenBugStallAfterTheCommitExceedsTheLeasePeriod) {
   process_.Spawn(StallPeer(1));
   const auto append = world_.Start(process_, Append(second_, handle_, "er"));

@@ -20,10 +20,9 @@ bool AttemptScheduler::TryBeginCommit(const Transaction& transaction) {
   changed_keys_.clear();
   for (const auto& [address, entry] : transaction.entries_) {
     if (entry.changed) {
-      const RecordVersionPointer cached = runner_.GetReader().FindCachedRecord(address);
       replacements.push_back({.sector = address.sector,
                               .stamp = entry.original->stamp,
-                              .is_superseded = cached && cached->stamp != entry.original->stamp,
+                              .is_superseded = runner_.GetReader().IsSuperseded(*entry.original),
                               .may_rebase = transaction.MayRebase(entry)});
       changed_keys_.push_back({ClaimType::kRecord, address.sector});
     }

@@ -101,6 +101,17 @@ TEST_P(OpenFileLimitTest, PinningNodeReadsOnlyQueuesWithNewOrphans) {
   EXPECT_EQ(CountReadableFiles(openers, 1), 1);
 }
 
+// The pinning node's cache has each inode from before its unlink (bug 3601).
+TEST_P(OpenFileLimitTest, OlderCachedInodesCauseNoConflictWithThePin) {
+  CreateOrphans(kFileCount, {1});
+  ASSERT_EQ(CountOrphansAfterReclamation(), kFileCount);
+  const Slot slot = VolumeView(cluster.GetLun().GetStore(), superblock)
+                        .ReadRecord<Slot>(Superblock::GetSlotAddress(FindSlotIndex(cluster, 1)))
+                        .value();
+  EXPECT_GT(slot.statistics.commit_count, 0);
+  EXPECT_LT(slot.statistics.conflict_count, slot.statistics.commit_count / 4);
+}
+
 // The owner's heartbeat can show an append as late as the pinning node's fifth report.
 TEST_P(OpenFileLimitTest, GracePeriodAwaitsFiveReportsOfAPinningNode) {
   CreateOrphans(kFileCount, {1});

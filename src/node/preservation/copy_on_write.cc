@@ -7,6 +7,7 @@
 #include "node/directory/directory_state.h"
 #include "node/directory/entry_editor.h"
 #include "node/session/garbage_inode.h"
+#include "node/space/root_reserve_size.h"
 #include "node/versions/epoch_reader.h"
 
 namespace diskbound {
@@ -155,6 +156,18 @@ class CopyPlan {
     return removal_blocks_.has_value();
   }
 
+  // A mere load from a mapping can take a write lock, so its copy must neither use root's reserve
+  // nor wait for space.
+  bool MayCopyForLock() {
+    // More than the peers write before their next heartbeats.
+    constexpr uint64_t kAmpleBlockCount = 16'000'000'000 / kBlockSize;
+    const Allocator& allocator = session_.GetAllocator();
+    const SpaceSummary summary = allocator.GetSummary();
+    const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
+    return summary.available_block_count > reserve + summary.pool_block_count + kAmpleBlockCount ||
+           (summary.available_block_count > reserve && ReserveRemovalBlocks());
+  }
+
   Task<Status> PlanInodeChange(const RecordChange& change, const Inode& inode) {
     const uint32_t birth_epoch = std::max(change.original->tag.epoch, inode.birth_epoch);
     if (inode.mode == 0 || !coverage_.MayCover(birth_epoch)) {
@@ -181,12 +194,15 @@ class CopyPlan {
     }
     CO_ASSIGN_OR_RETURN(const ProjectMembership membership,
                         co_await coverage_.ResolveInode(id, inode, ChangesEntry(inode.parent, id)));
-    if (is_visible || (takes_lock && session_.GetAllocator().ExpectsSpace(1))) {
+    if (is_visible || (takes_lock && MayCopyForLock())) {
       AddIfCovered({change, membership.has_confirmed_parent ? inode.parent : InodeId(), membership,
                     birth_epoch});
     } else if (coverage_.FindNewestEpoch(membership, birth_epoch, epoch_)) {
       if (takes_lock) {
-        co_return co_await session_.GetRunner().GetEpochGate().RecordUnlistedChange(epoch_);
+        const Status status =
+            co_await session_.GetRunner().GetEpochGate().RecordUnlistedChange(epoch_);
+        // No cut succeeds until a repair, which records the same.
+        co_return IsDamage(status) ? Status() : status;
       }
       change.changed->SetBody(EncodeBody(changed));
     }

@@ -33,6 +33,8 @@ so its old size now lasts until its key's turn. The next steps would be to refre
 A profile of the 8 s after `SIGCONT`, with 150,000 files, had 63% in `KernelCache::FindFile`. Each file was recorded only once, but each of its searches missed the cache at most levels of the map.
 The node noticed its takeover only afterwards, and its first new file took 12.6 s and 4.9 s of CPU time, at a load average of 250. The entry of a node id now points to its file.
 
+**The gain at 150,000 files is unmeasured,** because that many descriptors disturb the host's other tests. With 40,000, the first new file took 1.4 s before and after, and 0.7 against 0.5 s of CPU time, in one run each.
+
 The kernel cannot be given an expired size for a file with an appender, so such a file was stale until its key's turn. The size keys of writable handles are now restored first
 (`RejoinRefreshesTheSizesOfAppendersFirst`, with its mutant).
 

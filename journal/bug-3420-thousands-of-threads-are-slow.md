@@ -31,6 +31,9 @@ The machine was overcommitted throughout, and the node had only about ten comman
 | before | 8.5 | 2.9 | 695 ms | 17 s | 186 MB | 83 | 158 |
 | after | 5.4 | 2.3 | 126 ms | 0.5 s | 95 MB | 71 and 87 | 58 |
 
+Optimized builds of both, one after the other on that host, wrote 102 and 178 files a second, with a mean CREATE of 673 and 162 ms.
+The run with 16,384 threads was not repeated.
+
 A file still takes the threads divided by the rate. **Left open:** without call counters, no call waits, because nothing shows that a permit's call has ended.
 
 **Test.** `backlog_beyond_the_call_counters` in `bug_3340_crowded_publishers.py` lowers the limit to 20 counters for 96 threads. Before the fix, a file took 4.9 CAWs instead of 3.1.

@@ -55,8 +55,7 @@ commit's load generator (`cluster up --node-binary`). The data verified, and `fs
 - The first 2 s have 5,600 to 5,900 tiles/s, against 8,200 to 8,800. The node then opens call counters for four times the threads; that share was not measured.
 - After the eighth second, the waiting tiles finish at about 3,600 a second. In virtual time most of them wait for the busiest directories, which take one change at a time.
 
-**256 threads on 64 mounts gave no result.** With 16,384 threads, the load generator aborted in all three runs with "failed to register TLS destructor: out of memory". The cause was not traced.
-The limit on a process's mappings is a suspect. It had run that many once on another machine, before its threads allocated their buffers at the start.
+**256 threads on 64 mounts gave no result.** With 16,384 threads, the load generator aborted in all three runs with "failed to register TLS destructor: out of memory". [Bug 3420](bug-3420-thousands-of-threads-are-slow.md#the-load-generators-abort) has the cause and the fix.
 
 ## The limit per node
 

@@ -186,7 +186,8 @@ int64_t EstimateGrowth(const File& file, const Inode& inode, uint64_t begin, uin
 }
 
 // Returns an upper bound of the blocks of this node's uncharged files that must fit in `project`.
-int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
+// With `only_unnamed`, omits the files that have had a name, which peers may be writing too.
+int64_t CountUnchargedBlocks(Node& node, ProjectId project, bool only_unnamed = false) {
   int64_t count = 0;
   for (auto entry = node.uncharged_files.begin(); entry != node.uncharged_files.end();) {
     auto& [id, uncharged] = *entry;
@@ -194,6 +195,10 @@ int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
     if (!file || file->handle_count == 0 ||
         (uncharged.is_unnamed && !node.files.FindUnnamedFile(id))) {
       entry = node.uncharged_files.erase(entry);
+      continue;
+    }
+    ++entry;
+    if (only_unnamed && !uncharged.is_unnamed) {
       continue;
     }
     if (file->buffer) {
@@ -206,7 +211,6 @@ int64_t CountUnchargedBlocks(Node& node, ProjectId project) {
     } else {
       count += file->quota_project == project ? uncharged.block_count : 0;
     }
-    ++entry;
   }
   return count;
 }
@@ -262,7 +266,8 @@ Task<Result<QuotaGate::Admission>> AdmitBlocks(Node& node, Session& session, Pro
   co_await node.quotas.ReportUnchargedBlocks(
       session, project,
       [&node, project] {
-        return CountUnchargedBlocks(node, project) + node.admitted_uncharged_counts[project];
+        return CountUnchargedBlocks(node, project, /*only_unnamed=*/true) +
+               node.admitted_uncharged_counts[project];
       },
       [&node, project] { return ReadUnchargedFiles(node, project, /*only_changed=*/true); });
   co_return counted_admission;
@@ -271,16 +276,45 @@ Task<Result<QuotaGate::Admission>> AdmitBlocks(Node& node, Session& session, Pro
 // Repeats AdmitBlocks after EDQUOT, once RefreshUnchargedFiles has made this node's counts exact.
 Task<Result<QuotaGate::Admission>> ReadmitBlocks(Node& node, Session& session, ProjectId project,
                                                  int64_t block_count, bool is_charged) {
-  Result<QuotaGate::Admission> admission =
-      co_await AdmitBlocks(node, session, project, block_count, is_charged);
-  // A peer lowers its report up to a heartbeat interval after it has linked or closed a file.
-  if (HasErrorCode(admission, EDQUOT) && !is_charged &&
-      node.quotas.HasPeerReports(session, project)) {
+  const CallContext& call = co_await GetCallContext();
+  Membership& membership = session.GetMembership();
+  const auto is_recovering = [](const SlotEntry& slot) {
+    return slot.value.state == SlotState::kRecovering;
+  };
+  std::optional<GracePeriod> grace_period;
+  while (true) {
+    // A report can include a linked or closed file until its node has sent further heartbeats, or
+    // until a takeover has closed that node's journal.
+    const bool are_reports_current = grace_period && membership.HasEnded(*grace_period) &&
+                                     std::ranges::none_of(membership.GetTable(), is_recovering);
+    Result<QuotaGate::Admission> admission =
+        co_await AdmitBlocks(node, session, project, block_count, is_charged);
+    if (!HasErrorCode(admission, EDQUOT) || is_charged || are_reports_current ||
+        !node.quotas.HasPeerReports(session, project)) {
+      co_return admission;
+    }
     CountBranch("quota.peer_report_awaited");
-    co_await session.GetChannel().Sleep(node.volume.GetTiming().heartbeat_interval * 3 / 2);
-    admission = co_await AdmitBlocks(node, session, project, block_count, is_charged);
+    if (grace_period) {
+      std::ignore = co_await membership.WaitForHeartbeat();
+    } else {
+      grace_period = co_await membership.StartGracePeriod();
+    }
+    CO_RETURN_IF_ERROR(session.IsRevoked() ? MakeError(ErrorKind::kRevoked)
+                                           : call.CheckNotCancelled());
   }
-  co_return admission;
+}
+
+// Fails with EDQUOT if the committed usage of `project` has reached its limit of bytes.
+Task<Status> CheckCommittedUsage(Node& node, Session& session, ProjectId project) {
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await node.catalog.Read());
+  const ProjectEntry* const entry = catalog->FindProject(project);
+  if (entry == nullptr || entry->max_bytes == 0 || entry->count_epoch == 0) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Usage used,
+                      co_await ReadProjectUsage(session.GetReader(), *catalog, *entry));
+  co_return std::cmp_less(used.block_count, entry->max_bytes / kBlockSize) ? Status()
+                                                                           : MakeError(EDQUOT);
 }
 
 Task<Status> RequestProjectRecount(Node& node, Session& session, ProjectId id) {
@@ -338,7 +372,12 @@ Task<Status> CheckQuotaHasRoom(Node& node, Session& session, ProjectId project, 
   }
   Result<QuotaGate::Admission> admission =
       co_await AdmitBlocks(node, session, project, 1, is_charged);
-  if (HasErrorCode(admission, EDQUOT) && !is_charged) {
+  if (HasErrorCode(admission, EDQUOT)) {
+    // AdmitBlocks has committed the earlier writebacks. It also counts the later ones, which may be
+    // overwrites.
+    if (is_charged) {
+      co_return co_await CheckCommittedUsage(node, session, project);
+    }
     CO_RETURN_IF_ERROR(co_await RefreshUnchargedFiles(node, session, project));
     admission = co_await ReadmitBlocks(node, session, project, 1, is_charged);
   }

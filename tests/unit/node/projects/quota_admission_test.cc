@@ -96,6 +96,37 @@ TEST_P(QuotaAdmissionTest, UnnamedFilesOfADeadNodeTakeNoQuota) {
   Heal();
 }
 
+// Bug 3720.
+TEST_P(QuotaAdmissionTest, DeletedFileWithTwoWritersCountsOnce) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "p/file", MakeData(5)));
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  const FileHandle other = Run(second_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  RemoveFile("p/file");
+  ASSERT_OK(Run(Append(first_, handle, MakeData(1))));
+  ASSERT_OK(Run(first_.Sync(handle)));
+  EXPECT_EQ(RunForErrno(Append(second_, other, MakeData(1))), 0);
+  first_.Release(handle);
+  second_.Release(other);
+}
+
+// Bug 3721.
+TEST_P(QuotaAdmissionTest, WriteAwaitsTheTakeoverOfAPeerWithAStaleReport) {
+  MakeLimitedProject();
+  ASSERT_OK(TryWriteFile(second_, "outside/file", ""));
+  const InodeId directory = GetId("p");
+  const FileHandle other =
+      Run(second_.CreateUnnamed(root_, directory, 0644, O_RDWR)).value().handle;
+  const OpenedFile file = Run(first_.CreateUnnamed(root_, directory, 0644, O_RDWR)).value();
+  ASSERT_OK(Run(Append(first_, file.handle, MakeData(5))));
+  ASSERT_OK(Run(first_.Link(root_, file.attributes.id, GetEntry("p/file"))));
+  StallFirst();
+  EXPECT_EQ(RunForErrno(Append(second_, other, MakeData(1))), 0);
+  second_.Release(other);
+  first_.Release(file.handle);
+  Heal();
+}
+
 // Bug 2204.
 TEST_P(QuotaAdmissionTest, FileThatAPeerDeletesKeepsItsQuota) {
   MakeLimitedProject();

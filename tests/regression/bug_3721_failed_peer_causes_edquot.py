@@ -1,0 +1,36 @@
+"""A failed peer's report of an unnamed file must not count once that file has a name.
+
+In the control cases, the peer does not fail.
+"""
+
+import os
+import signal
+
+from harness import expect_equal, get_outcome, register_case
+from snapshot_commands import run_diskbound
+
+MIB = 1 << 20
+
+
+@register_case("killed", "paused")
+def check_published_file_counts_once(cluster, variant):
+    node, peer = cluster.start_nodes("node", "peer")
+    run_diskbound(cluster, "project", "create", f"{peer}/p")
+    run_diskbound(cluster, "quota", "set", f"{peer}/p", "--bytes", 40 * MIB)
+    # A node applies a limit from its next commit on.
+    os.mkdir(f"{node}/other")
+    directory = os.open(f"{peer}/p", os.O_RDONLY)
+    descriptor = os.open(f"{peer}/p", os.O_TMPFILE | os.O_WRONLY)
+    for _ in range(25):
+        os.write(descriptor, bytes(MIB))
+    os.link(f"/proc/self/fd/{descriptor}", "scene", dst_dir_fd=directory)
+    os.close(descriptor)
+    os.close(directory)
+    if not cluster.is_control:
+        cluster.signal_node("peer", signal.SIGKILL if variant == "killed" else signal.SIGSTOP)
+    descriptor = os.open(f"{node}/p", os.O_TMPFILE | os.O_WRONLY)
+    # A call that awaits a takeover can time out on a loaded machine.
+    outcome = get_outcome(os.write, descriptor, bytes(4096))
+    if outcome == "ETIMEDOUT":
+        outcome = get_outcome(os.write, descriptor, bytes(4096))
+    expect_equal(outcome, 4096, "the write")

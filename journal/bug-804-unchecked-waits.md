@@ -16,6 +16,7 @@
 - **Fix.** A deferred wait and the kernel's repetition of the call continue the first request's timer. A wait for a recall or a write lock fails once the call has lasted a lease period
   and that wait a fifth of one (`Backoff::WaitWithinCallDeadline`). A call that may have an effect is exempt. So is the wait for a write lock
   after a turn in its queue: the deadline broke the order of arrival (`WriteLockQueueTest`).
+- **`close` is exempt too,** because its timeout gives `EIO` (`SizePushTimeoutTest.CloseHasNoDeadlineOfOneLeasePeriod`).
 - **Rejected.** A plain limit of one lease period would also fail calls that make progress: on a slow LUN, or in a long queue of healthy nodes.
 - **Tests.** `PeerWaitTest.RepeatedRenameKeepsItsDeadline` was the expected failure.
 - **Replaced test.** `SizePushTimeoutTest.AllocationOutwaitsThreeSlowRecalls` required a success after 51 s, which the brief forbids. `SlowRecallsBeforeTheCommitShareOneLeasePeriod` requires

@@ -65,6 +65,24 @@ TEST_P(SizePushTimeoutTest, SlowRecallsBeforeTheCommitShareOneLeasePeriod) {
   EXPECT_EQ(ReadText(second_, "file"), "old");
 }
 
+// Its timeout would give EIO.
+TEST_P(SizePushTimeoutTest, CloseHasNoDeadlineOfOneLeasePeriod) {
+  const OpenedFile file = OpenAndAppend(second_, "other", "old");
+  ASSERT_OK(Run(second_.Sync(file.handle)));
+  ASSERT_OK(Run(Append(second_, file.handle, "er")));
+  const Instant start_time = world_.Now();
+  lun_.SetInterceptor([this, start_time](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kWrite) {
+      plan.request_delay = std::max(start_time + kLeasePeriod / 5 - world_.Now(), Duration());
+    }
+  });
+  hooks_.size_delay = kLeasePeriod * 9 / 10;
+  const auto open = world_.Start(process_, first_.Open(root_, file.attributes.id, O_RDONLY));
+  ASSERT_OK(Run(second_.Flush(file.handle)));
+  EXPECT_GT(world_.Now() - start_time, kLeasePeriod);
+  EXPECT_EQ(hooks_.sizes[file.attributes.id], 5);
+}
+
 TEST_P(SizePushTimeoutTest, PushAfterTheCommitOutlastsEveryTimeout) {
   process_.Spawn(StallPeerTemporarily(1, 3 * kLeasePeriod));
   ASSERT_OK(Run(second_.Allocate(root_, handle_, {.size = 100})));

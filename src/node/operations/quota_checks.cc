@@ -128,6 +128,14 @@ Task<Status> CountLiveTree(Node& node, Session& session, InodeId root, StoredPro
                            TreeCount& count, Duration timeout, bool includes_peer_writes = false) {
   const CallContext& call = co_await GetCallContext();
   Runtime& runtime = node.volume.GetRuntime();
+  Duration elapsed{};
+  Instant previous_time = runtime.Now();
+  const auto has_timed_out = [&] {
+    // A stall says nothing about the size of the tree.
+    const Instant now = runtime.Now();
+    elapsed += std::min(now - std::exchange(previous_time, now), timeout / 4);
+    return elapsed > timeout;
+  };
   const TreeSource source = {
       .read_entries = [&](InodeId directory) -> Task<Result<std::vector<DirectoryEntry>>> {
         CO_RETURN_IF_ERROR(session.IsRevoked() ? MakeError(ErrorKind::kRevoked)
@@ -139,7 +147,7 @@ Task<Status> CountLiveTree(Node& node, Session& session, InodeId root, StoredPro
             return includes_peer_writes ? ReadFlushedInode(session, file)
                                         : node.reader.ReadValue<Inode>(file.GetAddress());
           },
-      .should_stop = [&, start = runtime.Now()] { return runtime.Now() - start > timeout; }};
+      .should_stop = has_timed_out};
   co_return co_await CountTree(source, root, visit, count);
 }
 

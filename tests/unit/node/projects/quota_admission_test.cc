@@ -250,6 +250,28 @@ TEST_P(QuotaAdmissionTest, FilesInARemovedTreeKeepItsQuota) {
 // Bug 3120.
 TEST_P(QuotaAdmissionTest, DirectoryThatIsNotCountedInTimeStaysOutside) {
   MakeLimitedProject();
+  std::string path = "outside";
+  std::set<SectorNumber> sectors;
+  for (int depth = 0; depth < 8; ++depth) {
+    path += "/d";
+    MakeDirectories({path});
+    sectors.insert(GetId(path).GetAddress(kRootBucketIndex).sector);
+  }
+  ASSERT_OK(TryWriteFile(second_, path + "/file", MakeData(9)));
+  const EntryName source = GetEntry("outside");
+  const EntryName target = GetEntry("p/outside");
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    if (sectors.contains(command.sector)) {
+      plan.request_delay = kLeasePeriod / 10;
+    }
+  });
+  EXPECT_EQ(RunForErrno(first_.Rename(root_, source, target, RenameMode::kReplace)), EXDEV);
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+}
+
+// Bug 3723.
+TEST_P(QuotaAdmissionTest, StallDoesNotEndTheCountOfASmallDirectory) {
+  MakeLimitedProject();
   MakeDirectories({"outside/d"});
   ASSERT_OK(TryWriteFile(second_, "outside/d/file", MakeData(9)));
   const SectorNumber sector = GetId("outside/d").GetAddress(kRootBucketIndex).sector;
@@ -266,7 +288,7 @@ TEST_P(QuotaAdmissionTest, DirectoryThatIsNotCountedInTimeStaysOutside) {
   world_.RunFor(kLeasePeriod * 6 / 10);
   Heal();
   ASSERT_TRUE(world_.RunUntil([&] { return status.has_value(); }, kLeasePeriod));
-  EXPECT_TRUE(HasErrorCode(*status, EXDEV));
+  EXPECT_TRUE(HasErrorCode(*status, EDQUOT));
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
 }
 

@@ -1,13 +1,14 @@
-# Bug 3643: a running count kept the volume full for every user but root
+# Bug 3643: a running count kept the volume full for users other than root
 
-**Found by** an independent model tester. It is the rest of [bug 2651](bug-2651-count-keeps-volume-full.md), and release 0.4.0 has it too.
+**Found by** an independent model tester, by reading. It is a remainder of bug 2651.
 
-**Symptom.** A user has filled the volume up to root's reserve, and a count is running. Eight seconds after the deletion of 200 MB, a write of 50 MB still gives `ENOSPC`.
+**Symptom.** A user had filled the volume up to root's reserve. While a count ran, the deletion of 200 MB freed nothing, and writes still gave `ENOSPC`.
 
-**Cause.** The count deleted its snapshot only when no block was left. Other users never get the volume that far.
+**Cause.** The count deleted its snapshot only if no block at all was left, and users cannot use root's reserve.
 
-**Fix.** It does so within two of the largest writes above the reserve.
+**Fix.** Once per heartbeat interval, a count checks whether at most 1 MiB is available above the reserve. If so, and its snapshot retains at least 1 MiB, it deletes
+the snapshot, and is repeated later. The first fix, f9c8eb64, ignored what the snapshot retains. `quota set` then never ended on a volume that users had filled, which is when it is needed.
 
-**Test.** `RootReserveTest.CountReleasesItsSnapshotOnceUsersHaveNoSpace`, with a mutant. The tester's case on real mounts passes too, and is too slow for CI.
+**Cost.** One read per heartbeat interval, only in that state. A count does not end while deletions keep refilling such a volume.
 
-**Cost.** No count ends while the volume is that full, so `quota set` and `project recount` wait for space, as they did on a completely full volume.
+**Test.** Case 3643, which failed before. It and `RootReserveTest.CountThatRetainsNothingEndsAtTheReserve` also check that a count without deletions ends on such a volume.

@@ -7,6 +7,7 @@
 #include "node/quota/usage_reader.h"
 #include "node/space/root_reserve_size.h"
 #include "node/versions/epoch_reader.h"
+#include "node/versions/retention_list.h"
 
 namespace diskbound {
 namespace {
@@ -16,13 +17,32 @@ namespace {
 constexpr uint32_t kSatisfiedRequestEpoch = 1;
 
 // The snapshot of a count retains deleted files and copies of records, which may be all that fills
-// the volume. For other users than root, it is full less than a write above root's reserve.
+// the volume.
 Status CheckSpaceForCount(Session& session) {
+  return session.GetAllocator().ExpectsSpace(1) ? Status() : MakeError(ENOSPC);
+}
+
+// Like CheckSpaceForCount, but also fails if `snapshot` retains a significant number of blocks
+// while only root's reserve is left. Does that check only from `next_check_time` on, and advances
+// it.
+Task<Status> CheckRetainedSpace(Session& session, const SnapshotEntry& snapshot,
+                                Instant& next_check_time) {
+  // The largest write, which fails if it does not fit above the reserve.
+  constexpr uint64_t kWriteBlockCount = (1 << 20) / kBlockSize;
+  CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
+  const Instant now = session.GetVolume().GetRuntime().Now();
+  if (now < next_check_time) {
+    co_return Status();
+  }
+  next_check_time = now + session.GetVolume().GetTiming().heartbeat_interval;
   const Allocator& allocator = session.GetAllocator();
   const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
-  const bool is_full_for_users = reserve > 0 && allocator.GetSummary().available_block_count <
-                                                    reserve + 2 * kMaxTransferSize / kBlockSize;
-  return allocator.ExpectsSpace(1) && !is_full_for_users ? Status() : MakeError(ENOSPC);
+  if (reserve == 0 || allocator.GetSummary().available_block_count > reserve + kWriteBlockCount) {
+    co_return Status();
+  }
+  const Result<uint64_t> retained_count =
+      co_await ReadRetainedBlockCount(session.GetReader(), snapshot.retention);
+  co_return retained_count.value_or(0) >= kWriteBlockCount ? MakeError(ENOSPC) : Status();
 }
 
 }  // namespace
@@ -185,12 +205,13 @@ Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) 
 Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
                                       SnapshotEntry snapshot, Run& run) {
   Status damage;
+  Instant next_check_time = volume_.GetRuntime().Now();
   const TreeSource source = {
       .read_entries = [&](InodeId id) -> Task<Result<std::vector<DirectoryEntry>>> {
         if (session.IsRevoked()) {
           co_return MakeError(ErrorKind::kRevoked);
         }
-        CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
+        CO_RETURN_IF_ERROR(co_await CheckRetainedSpace(session, snapshot, next_check_time));
         auto entries = co_await snapshots_.ReadEntries(ToggleSnapshot(id, snapshot));
         if (HasErrorCode(entries, ESTALE)) {
           co_return MakeError(EAGAIN, "the snapshot has been deleted");
@@ -203,7 +224,7 @@ Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
         co_return entries;
       },
       .read_inode = [&](InodeId id) -> Task<Result<Inode>> {
-        CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
+        CO_RETURN_IF_ERROR(co_await CheckRetainedSpace(session, snapshot, next_check_time));
         Result<Inode> inode = co_await ReadInodeAtEpoch(session.GetReader(), id, snapshot.epoch);
         damage = IsDamage(inode) ? tl::unexpected(inode.error()) : damage;
         co_return inode;

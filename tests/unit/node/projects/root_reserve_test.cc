@@ -150,16 +150,13 @@ TEST_F(RootReserveTest, UserMapsNoHolesOnceStoresHaveReachedTheReserve) {
 }
 
 // Bug 3643.
-TEST_F(RootReserveTest, CountReleasesItsSnapshotOnceUsersHaveNoSpace) {
+TEST_F(RootReserveTest, CountThatRetainsNothingEndsAtTheReserve) {
   const uint64_t reserve = GetSpace().root_block_count;
   SetAvailableBlockCount(reserve + 100);
   TakeBranchCounts();
   ASSERT_OK(Run(Projects(node_).RecountProject(root_, directory_)));
   world_.RunFor(kLeasePeriod / 2);
-  EXPECT_EQ(GetBranchCount("quota.recount_cancelled"), 1);
-  EXPECT_EQ(GetBranchCount("quota.project_counted"), 0);
-  SetAvailableBlockCount(2 * reserve);
-  world_.RunFor(5 * kLeasePeriod);
+  EXPECT_EQ(GetBranchCount("quota.recount_cancelled"), 0);
   EXPECT_GT(GetBranchCount("quota.project_counted"), 0);
 }
 

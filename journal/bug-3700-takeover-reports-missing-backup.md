@@ -1,6 +1,7 @@
 # Bug 3700: a takeover reported a journal's unwritten backup as damage
 
 **Found** in the logs of `test_backup_survives_killed_nodes`, while tracing its intermittent failure. No release has it.
+An independent model tester reported the same fault as bug 3600.
 
 **Cause.** The fix of bug 2615 reads the victim's backup at each recovery. A node writes its first backup a quarter of a lease period after its join, and `ReadJournalBackup` reported
 any invalid record. Its earlier callers ran only after the journal itself had failed.

@@ -258,7 +258,7 @@ A model that wrote none of the changes read every change from 0868e8e6 to d32d6f
 
 ### Changes after that review
 
-These are unreviewed.
+The [next review](#the-fixes-of-quotas-overlays-and-deadlines) covers these.
 
 - Restored: the 45 s of `NodesMoveDirectoriesBetweenProjectsInTurn`, the case `2712`, and a mutant for `TryRaiseSize` (`receipt_follows_raised_size`).
 - [Bug 3301](bug-3301-intent-before-tree-node.md) undid an optimization, with its mutant `commit_waits_for_tree_nodes`. Its test now also requires that no intent precedes the tree node.
@@ -269,3 +269,40 @@ These are unreviewed.
 - `EachWriteOfASyncIsRepeatedAfterADeferredError` covers the data write, the intent and the commit. If every new block's write gets the error, the pool runs out and `fsync` fails.
 - The simulator checks bug 1509 (`lost_write_refuses_transactions` fails 64 of 500 seeds) and the stored marks of bug 2615. Only 1 of 500 seeds catches `snapshot_keeps_mark`, so that mutant names a scripted test.
 - The history checker accepts three more documented errors ([bugs 3500 to 3502](bug-3500-checker-rejects-documented-errors.md)).
+
+## The fixes of quotas, overlays and deadlines
+
+A model that wrote none of the changes read every change from f502a18a to 21f6acac to existing tests, checkers, mutants and limits, and the test changes of 2d627c6c and 1053da25.
+It built and ran nothing.
+
+### Weaker
+
+| change | what could pass | what restores it |
+| --- | --- | --- |
+| The checker's rule for bug 3502 | A false mark. `corner-cases.md` allows the mark only for a file that was created in the 2 s before the failure. The rule accepts a fault of the creator at any time until the rename. The other workloads' renames need no fault at all. | Times in the history, and a bound between the create and the fault. |
+| `CountThatRetainsNothingEndsAtTheReserve` replaces `CountReleasesItsSnapshotOnceUsersHaveNoSpace` (bug 3643) | The old test was wrong: it cancelled a count that retained nothing. But the mutant now removes the opposite rule. Only case 3643 shows the release, and not if the count's snapshot takes 3 s. Nothing shows that a released count starts again. | A test in virtual time that deletes 1 MiB during a count and keeps the former assertions, with a mutant. |
+| `2201` has a heartbeat interval of 3 s instead of 30 s | The old code, if a heartbeat falls between the two writes. Accepted: `WritersOnTwoNodesLeaveTheReserve` and its mutant are deterministic, and the case's limit is unchanged. | |
+| `AppendTakesFourRoundTrips` allows 5.5 round trips and 5 commands of the follower | The 5.5 is the recorded cost of bug 3301 (5.2). The commands are counted for records of 100 bytes, and no figure is recorded for them after that fix (3.6 before). | That figure, or the limit of 4. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The checker's rule for bug 3500 | Documented in `posix.md`, under errors. It needs a fault of the node and a failed write of that file there, both since the open. Values are checked as before. |
+| The checker's rule for bug 3501 | Documented under lost locks. A client closes the descriptor before its next call, and keeps its name across restarts, so the interval ends there. It excuses no read. |
+| `test_backup_survives_killed_nodes` receives the full backup later | As strict: both kills and all assertions remain. It no longer kills a node during the deletion of a receive's marker, which was an accident of timing. |
+| `217` requires exit code 0 beside a publisher | The old case was wrong, since its file stayed in one leaf. `ScrubMoveTest` requires the report, with two mutants. No real mount shows exit code 8 for moves. |
+| `3120` loses its variant with a mapping | `2204.stores_stop_at_quota.small_files` has the same limit and must pass. It has 7 files instead of 10, which still exceed that limit. |
+| `2145` has a lease period of 20 s | As strict: it asserts no duration. |
+| `3640` and `3641` | 3640 allows 80 s, and the bug had no bound. 3641 shows only `EXDEV`, so the open double count has no expected failure. |
+| `PendingFreesTest` allows 3 s beside frequent deletions (bug 2511) | The limit follows the measured 2.3 s, not the target of 2 s, as the journal says. The manual promises only a lease period. |
+| `AllocationOutwaitsThreeSlowRecalls` became two tests | The old test required a wait of 2.55 lease periods, against promise 5. One new test requires a timeout without effect. The other outwaits three lease periods after the commit, and has the mutant. |
+| `RefusedFlockConversionHasOneTimeout` has a longer `io_timeout` | As strict: the error and the limit are the same, and a short `io_timeout` cannot end a second wait early. |
+| `DirectoryThatIsNotCountedInTimeStaysOutside` delays eight directories instead of holding one | As strict, with `EXDEV` and the mutant. The former scenario remains, and requires `EDQUOT` (bug 3723). |
+| The expected failures of 309, 804, 904, 1303, 2432, 2507, 2508, 2511, 2615, 2708, 2805 and one of 226 must pass | Stricter. |
+| The tests and mutants of the fixes of 307, 308 and 1527 are deleted | Justified: those fixes were undone, and the expected failures are back. |
+| Rewritten mutants | Each removes the same rule. The one in `RestoreKey` also removes the retry after `ENOSPC`, but its test is of a rejoin. |
+| The simulator checks marks and deferred errors | Stricter. It accepts a snapshot's additional mark, and skips the concurrent `fsck` only after the final check. |
+| `2712` as restored | Stricter: the deleted case without `wrong_result`. |
+| 1053da25 | Stricter: both tests keep their former cases. |
+| The slot has 465 bytes; exploration accepts combined faults of the array, and 400 s per tool | The size stays exact. CI does not depend on the other two. |

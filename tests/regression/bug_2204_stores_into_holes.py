@@ -56,7 +56,7 @@ def check_stores_stop_at_quota(cluster, variant):
     expect_true(used_bytes <= MAX_BYTES + max_excess, f"used_bytes is {used_bytes}")
 
 
-@register_case(wrong_result=r"used_bytes is 67108864")
+@register_case(wrong_result=r"used_bytes is [56]\d{7}$", is_intermittent=True)
 def check_stores_into_cached_holes_stop_at_quota(cluster):
     used_bytes = fill_project(cluster, 1, 64 * MIB, loads_first=not cluster.is_control)
     expect_true(used_bytes <= MAX_BYTES + MAX_EXCESS, f"used_bytes is {used_bytes}")

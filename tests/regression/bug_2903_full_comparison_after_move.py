@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import expect_equal, get_outcome, register_case, write_file
+from harness import expect_equal, get_outcome, register_case, wait_until, write_file
 from snapshot_commands import run_diskbound
 
 
@@ -44,6 +44,7 @@ def check_diff_uses_change_hints_for_a_moved_directory(cluster):
     time.sleep(8)
     get_outcome(write_file, f"{root}/filler", b"x" * (256 << 20))
     os.unlink(f"{root}/filler")
+    wait_until(lambda: os.statvfs(root).f_bavail > 1000, "the filler has been freed")
     os.rename(f"{root}/q/directory", f"{root}/p/directory")
     write_file(f"{root}/p/directory/file", b"new")
     run_diskbound(cluster, "snapshot", "create", f"{root}/p@new")

@@ -12,7 +12,7 @@ from harness import expect_equal, register_case, write_file
 
 @register_case(wrong_result=r"the position after the append: 101,", is_intermittent=True)
 def check_position_follows_append(cluster):
-    node, peer = cluster.start_nodes("node", "peer")
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
     write_file(f"{node}/log", bytes(100))
     descriptor = os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND)
     cluster.run_command("sync", "-f", node).check_returncode()

@@ -26,6 +26,7 @@ def check_unwritten_files_stay_unmarked(cluster):
         cluster.resume_until_rejoin("node")
     time.sleep(0.5)
     cluster.stop_node("node", signal.SIGKILL)
+    cluster.wait_for_takeover("node")
     outcomes = [
         get_outcome(os.rename, f"{peer}/{index}", f"{peer}/{index}.old")
         for index in range(FILE_COUNT)

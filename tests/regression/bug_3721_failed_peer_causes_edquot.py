@@ -14,7 +14,7 @@ MIB = 1 << 20
 
 @register_case("killed", "paused")
 def check_published_file_counts_once(cluster, variant):
-    node, peer = cluster.start_nodes("node", "peer")
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
     run_diskbound(cluster, "project", "create", f"{peer}/p")
     run_diskbound(cluster, "quota", "set", f"{peer}/p", "--bytes", 40 * MIB)
     # A node applies a limit from its next commit on.

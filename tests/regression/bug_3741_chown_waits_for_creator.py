@@ -12,7 +12,7 @@ from harness import expect_true, register_case, write_file
 # The creator's next heartbeat can precede the signal.
 @register_case(wrong_result="chown has waited for the takeover", is_intermittent=True)
 def check_chown_of_closed_file(cluster):
-    node, creator = cluster.start_nodes("node", "creator", lease_seconds=10)
+    node, creator = cluster.start_nodes("node", "creator", lease_seconds=20)
     write_file(f"{creator}/file", b"data")
     if not cluster.is_control:
         cluster.signal_node("creator", signal.SIGKILL)

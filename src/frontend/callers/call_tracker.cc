@@ -164,7 +164,8 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   };
   // A backlog of creates must leave counters for the admitted ones, and none may bypass it.
   CallInspection inspection = co_await inspect(beginning_count_ <= max_thread_count_ / 2);
-  if (inspection.IsCreate() && !inspection.counter) {
+  const bool awaits_counter = inspection.IsCreate() && !inspection.counter;
+  if (awaits_counter) {
     const std::vector<PathHint> hints =
         MakeHints(inspection.call, ParsePaths(inspection.call, inspection.paths, directory));
     if (hints.size() == 1) {
@@ -176,7 +177,7 @@ Task<TrackedCallPointer> CallTracker::BeginCall(const Credentials& caller, pid_t
   if (const auto reading = inspection.counter ? inspection.counter->ReadCount() : std::nullopt) {
     std::vector<CallerPath> paths = ParsePaths(tracked->call, inspection.paths, directory);
     const std::vector<PathHint> hints = MakeHints(tracked->call, paths);
-    const bool needs_permit = hints.size() == 1 && inspection.IsCreate() &&
+    const bool needs_permit = hints.size() == 1 && inspection.IsCreate() && !awaits_counter &&
                               !HasTrackedRequest(thread_id, *inspection.counter, *reading);
     tracked->counter = inspection.counter;
     tracked->prediction.emplace(node_ids_, tracked->call, std::move(paths));

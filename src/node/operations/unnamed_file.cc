@@ -49,7 +49,11 @@ Task<Result<OpenedFile>> CreateUnnamedFile(Node& node, Session& session, const C
                                                 .umask = caller.umask});
   const std::shared_ptr<File> file = node.files.GetFile(id);
   const Semaphore::Permit permit = co_await file->mutex.Acquire();
-  CO_RETURN_IF_ERROR(co_await AdmitNewFile(node, session, *file, directory));
+  const Status status = co_await AdmitNewFile(node, session, *file, directory);
+  if (!status || session.IsRevoked()) {
+    session.GetAllocator().PutBack({id.block, 1});
+    co_return session.IsRevoked() ? MakeError(ErrorKind::kRevoked) : tl::unexpected(status.error());
+  }
   node.locks.Adopt(session, file, std::move(inode), session.AddLockReference());
   file->buffer->GetLockedInode().SetUnstored(
       std::make_unique<UnstoredInode>(session, id, unnamed, acl));

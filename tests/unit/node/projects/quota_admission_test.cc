@@ -292,6 +292,34 @@ TEST_P(QuotaAdmissionTest, StallDoesNotEndTheCountOfASmallDirectory) {
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
 }
 
+// Bug 3701.
+TEST_P(QuotaAdmissionTest, UnnamedFileIsCreatedAfterATakeoverDuringItsAdmission) {
+  MakeLimitedProject();
+  const InodeId parent = Run(second_.MakeNode(root_, GetEntry("p/a"), S_IFDIR | 0755)).value().id;
+  const InodeId directory = Run(second_.MakeNode(root_, {parent, "b"}, S_IFDIR | 0755)).value().id;
+  bool is_stalled = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    is_stalled |= command.sector == parent.GetAddress().sector;
+    plan.is_held = is_stalled;
+  });
+  std::optional<Result<OpenedFile>> file;
+  const auto create = [&]() -> Task<> {
+    file = co_await first_.CreateUnnamed(root_, directory, 0644, O_RDWR);
+  };
+  process_.Spawn(create());
+  world_.RunFor(kLeasePeriod * 3 / 2);
+  ASSERT_TRUE(is_stalled);
+  // The read ends only after the node has noticed its takeover.
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == parent.GetAddress().sector;
+  });
+  world_.RunFor(kLeasePeriod);
+  Heal();
+  ASSERT_TRUE(world_.RunUntil([&] { return file.has_value(); }, 2 * kLeasePeriod));
+  ASSERT_OK(*file);
+  ExpectLimit((*file)->handle);
+}
+
 // Bug 2506.
 TEST_P(QuotaAdmissionTest, DeletedFileShowsTheQuota) {
   MakeLimitedProject();

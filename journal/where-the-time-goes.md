@@ -2,7 +2,7 @@
 
 At the lab's rate a publish waits for 12 commands in sequence, and each takes half as long again as on an idle LUN. At higher rates it waits
 for its node's commit, and with many threads for the kernel's directory lock. On one machine, the nodes also wait for a CPU twice as long as they run.
-[The last section](#after-the-changes) has the results of the changes that followed. Most of their targets are missed.
+[A later section](#after-the-changes) has the results of the changes that followed. Most of their targets are missed.
 
 ## 64 mounts on one machine
 
@@ -172,3 +172,50 @@ The other three targets were not measured again here:
 | SCSI: 10% more round trips | Missed: 65% more on the model of an array. | Only a check after a commit shows that it has reached this LUN, which sets a floor of 31% ([bug 1524](bug-1524-identity-checks-double-latency.md#the-target-of-10-is-missed)). |
 | an extending write beside a peer: four round trips | Missed: 4.0 to 4.6 in virtual time, and 5.5 with 31 peers, instead of 11.5 to 13.8. Since bug 3301, an append of 10,000 bytes takes 5.2. | The commit takes two, and the slowest peer's poll and receipt follow ([size pushes](cheap-size-pushes.md#what-stands-in-the-way)). |
 | a quota and snapshots: under 5% | In virtual time, a quota adds 2.3% of commands. Missed if all deleted tiles outlive a snapshot, which adds about 12%. Not measured through mounts. | A retained tile's inode is read about seven times ([quotas and snapshots](cost-of-quota-and-snapshots.md#what-remains)). |
+
+## The cost of the fixes up to a32ad222
+
+The 69 commits from f502a18a to a32ad222 have no cost that three runs can separate from the noise. The median of `peak` is 1.9% lower, while its runs differ by 10%.
+The p50 of `lab` is 1 to 2 ms higher in each round, but so is the steal time in two of them, by one percentage point. A single publish takes the same commands.
+
+Each commit was built with `scripts/install-dependencies && make`, from the same optimization profile, and supplied its own disk server and load generator.
+Three rounds alternated between them, with f502a18a first and without a warmup, on an otherwise idle 32-core AMD EPYC virtual machine with Linux 6.18.
+The loads had 64 mounts, default settings and the modest profile. The data verified, and `fsck` was clean after each load.
+
+```sh
+DURATION=15 bench/tile-life build/diskbound lab target peak
+bench/command_costs/measure_costs.py build/diskbound --pattern publish
+```
+
+The first command's loads ran from a variant of that script, which also prints the median and runs `peak` for 8 s instead of 10. The table lists the runs in order.
+
+| part | figure | f502a18a | a32ad222 |
+| --- | --- | --- | --- |
+| `lab` | tiles/s | 555; 555; 555 | 555; 555; 555 |
+| | GB/s | 2.99; 2.98; 2.97 | 2.98; 2.98; 2.98 |
+| | p50 (ms) | 20; 20; 22 | 21; 22; 23 |
+| | p99 (ms) | 45; 43; 45 | 44; 45; 49 |
+| | CAWs per operation | 10.1; 10.1; 10.1 | 10.1; 10.0; 10.1 |
+| | reads per operation | 35; 35; 35 | 35; 35; 35 |
+| | CPU busy (%) | 76; 76; 76 | 76; 77; 75 |
+| | steal (%) | 0; 0; 2 | 0; 1; 3 |
+| `target` | tiles/s | 2,972; 2,973; 2,947 | 2,979; 2,959; 2,977 |
+| | GB/s | 2.89; 2.90; 2.89 | 2.90; 2.89; 2.90 |
+| | p50 (ms) | 47; 46; 56 | 44; 59; 41 |
+| | p99 (ms) | 149; 145; 177 | 143; 231; 110 |
+| | CAWs per operation | 5.0; 5.0; 4.8 | 5.0; 4.7; 5.2 |
+| | reads per operation | 26; 26; 26 | 26; 26; 26 |
+| | CPU busy (%) | 90; 90; 89 | 90; 90; 90 |
+| | steal (%) | 0; 0; 1 | 0; 1; 0 |
+| `peak` | tiles/s | 9,788; 9,654; 8,923 | 9,475; 8,798; 9,655 |
+| | p50 (ms) | 83; 83; 90 | 85; 92; 83 |
+| | p99 (ms) | 360; 392; 412 | 375; 412; 367 |
+| | CAWs per operation | 1.5; 1.5; 1.6 | 1.5; 1.6; 1.5 |
+| | reads per operation | 12; 12; 12 | 12; 12; 12 |
+| | CPU busy (%) | 91; 92; 90 | 91; 90; 91 |
+| | steal (%) | 0; 0; 1 | 0; 0; 0 |
+| a single publish | round trips | 10.3; 10.3; 10.3 | 10.3; 10.3; 10.2 |
+| | reads; writes; CAWs, in every run | 7.7; 4.1; 4.0 | 7.7; 4.1; 4.0 |
+
+Both commits are slower here than [e63d4e76 was](#against-the-targets): the medians of `peak` by 13 and 14%, and `target` misses its p99 of 100 ms in all six runs.
+That commit did not run on this machine, so the effects of the machine and of the commits before f502a18a were not separated.

@@ -11,4 +11,4 @@
 
 **Fix.** That admission now allows for them (`Quotas::AddLeavingUsage`). A file that keeps a link outside the directory makes no room, because a recount can return it to the project.
 
-**Tests.** Case 3166, and `QuotaAdmissionTest.ExchangeAllowsForTheLinkedFilesThatLeaveCompletely` with its mutant.
+**Tests.** The variant `leaving` of case 3163, and `QuotaAdmissionTest.ExchangeAllowsForTheLinkedFilesThatLeaveCompletely` with its mutant.

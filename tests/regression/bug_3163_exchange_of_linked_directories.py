@@ -1,4 +1,7 @@
-"""Q3: RENAME_EXCHANGE of two directories of equal usage gives EDQUOT if they have hard links."""
+"""Q3: RENAME_EXCHANGE of two directories of equal usage gives EDQUOT if they have hard links.
+
+In the variant `leaving`, only the directory that leaves the project has them (bug 3166).
+"""
 
 import ctypes
 import os
@@ -21,8 +24,8 @@ def exchange_paths(first, second):
         raise OSError(ctypes.get_errno(), "renameat2")
 
 
-@register_case()
-def check_exchange_within_quota(cluster):
+@register_case("both", "leaving")
+def check_exchange_within_quota(cluster, variant):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     os.mkdir(f"{root}/p")
     run_diskbound(cluster, "project", "create", f"{root}/p")
@@ -31,6 +34,7 @@ def check_exchange_within_quota(cluster):
     for directory in directories:
         os.mkdir(directory)
         write_file(f"{directory}/file", bytes(3 << 20))
-        if not cluster.is_control:
+        has_link = variant == "both" or directory == directories[0]
+        if has_link and not cluster.is_control:
             os.link(f"{directory}/file", f"{directory}/link")
     expect_equal(get_outcome(exchange_paths, *directories), "ok", "the exchange")

@@ -36,5 +36,23 @@ After five such pairs it lists its path as unverified, and exits with 8. A singl
 **Cost.** A scrub of a changing volume waits about 3 s at its end, and during an ingest takes two walks instead of ten. It exits with 8 beside continual moves of older files or directories, although it has
 probably found them. A node remembers up to 56,000 new files, in about 2 MB.
 
-**Open.** Beyond `max_leaf_count`, the later walks visit only directories, and a resumed scrub skips what it had finished. Either misses a file that was renamed once.
-The move numbers do not help there: a first move suffices, and an ingest makes those all the time. The moves of an online `repair` are not counted.
+## Resumed and very large scrubs, and repairs
+
+Beyond `max_leaf_count` the later walks visited only directories, and a resumed scrub skipped what it had finished. Either missed a file that was renamed once, which no move number shows.
+
+| option | verdict |
+| --- | --- |
+| A digest of the finished part in the checkpoint | Any create or unlink changes it, so a scrub of a volume in use could never resume. |
+| Compare each leaf's stamp with its node's sequence number at the start | It needs no clock, but the numbers of 256 nodes do not fit in the checkpoint. |
+| **Compare change times** | Each rename and link sets one, also on a node of 0.4.0. |
+
+**Fix.** The later walks cover the whole tree. Where a leaf's earlier value is unknown, they verify an entry if it or an ancestor has changed since `min_change_time`. That is the slowest clock of the
+live nodes at any start of the scrub, less a lease period. The checkpoint stores it in a trailing field. A leaf without a digest counts as changed, so the move numbers decide whether such a scrub is complete.
+An online `repair` counts as a move.
+
+**Tests.** Case `217.resumed_scrub_verifies_renamed_files`, which missed one of two damaged files before; four in `ScrubMoveTest`, with two mutants; `ScrubTest.ResumedScrubAllowsForTheSlowestClock`.
+
+**Cost.** A resumed scrub reads each inode of the finished part once more, and verifies the files there that have changed since its start. Beyond 100 million files, each later walk reads the further inodes.
+
+**Open.** A node whose clock is set back, or that is mounted only between two starts of the scrub with a slow clock, can still hide a file. The first call in `ResumedScrubAllowsForTheSlowestClock`
+shows that an inode with an older change time is skipped.

@@ -18,7 +18,7 @@ struct ScrubResult {
   static constexpr size_t kMaxPositionSize = 255;
   void Visit(auto& archive) {
     archive(position, TrailingFields(start_time, end_time, is_complete, inode_count, verified_bytes,
-                                     problem_count, unverified_count, path_hash));
+                                     problem_count, unverified_count, path_hash, min_change_time));
   }
 
   int64_t start_time = 0;
@@ -30,6 +30,8 @@ struct ScrubResult {
   uint64_t problem_count = 0;
   uint64_t unverified_count = 0;
   uint64_t path_hash = 0;
+  // See ScrubReport::min_change_time. It is 0 in a checkpoint of release 0.4.0.
+  int64_t min_change_time = 0;
   // See DirectoryWalk::GetPosition.
   std::string position;
 };

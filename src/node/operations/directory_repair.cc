@@ -351,6 +351,7 @@ class RebuildStep {
   // A damaged inode keeps its `parent`, which CorrectParent sets once the sector works again.
   Task<Status> MoveInode(Transaction& transaction, InodeId id, const EntryName& source,
                          const EntryName& target) {
+    moves_.AddMove(id);
     if (damaged_inodes_.contains(id)) {
       co_return Status();
     }
@@ -422,6 +423,7 @@ class RebuildStep {
   const InodeId old_id_;
   const InodeId new_id_;
   DirectoryChange change_{node_.directory_keys, session_};
+  MoveTracker::Operation moves_{session_.GetMoveTracker()};
   std::set<InodeId> damaged_inodes_;
   std::set<InodeId> moved_directories_;
   // The epoch in which PrepareRetry has had the subdirectories copied.

@@ -99,6 +99,11 @@ Task<Result<std::string>> IsolateEntry(Node& node, Session& session, const Crede
   }
   EntryName new_name;
   std::string path;
+  MoveTracker::Operation moves(session.GetMoveTracker());
+  moves.AddMove(*name.expected_inode);
+  if (replacement) {
+    moves.AddMove(*replacement->expected_inode);
+  }
   DirectoryChange change(node.directory_keys, session);
   CO_RETURN_IF_ERROR(co_await change.Run([&](Transaction& transaction) -> Task<Status> {
     EntryEditor editor(session, node.trie, transaction);

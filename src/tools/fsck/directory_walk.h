@@ -24,7 +24,7 @@ class DirectoryWalk {
     size_t worker_count = 64;
     // The number of leaf values that it remembers, in up to 20 bytes each.
     size_t max_leaf_count = 0;
-    // Each run skips what precedes this result of GetPosition.
+    // The first run skips what precedes this result of GetPosition.
     std::string first_position;
     // A project's `.snapshots` is visited only if one of these paths is in it.
     std::vector<std::string> selected_paths;
@@ -45,6 +45,11 @@ class DirectoryWalk {
     std::string position;
     // Null for a live inode. `.snapshots` has the live inode of the project's root.
     SnapshotPointer snapshot;
+    // The first run or an interrupted walk has covered this position, but its leaf's value at that
+    // time is unknown. So the entry has been visited unless it or an ancestor has moved since.
+    bool is_position_covered = false;
+    // QueueEntries copies this flag of the visitor to the directory's entries.
+    bool may_have_moved = false;
   };
   struct LinkedInode {
     RecordValue record;
@@ -66,7 +71,7 @@ class DirectoryWalk {
   // Calls `visit`, concurrently, for the root and for each entry of the directories that `visit`
   // passes to QueueEntries. Stops at the first error. Reports the missing journals at the end.
   // Of a leaf that an earlier run has read with the same value, it visits only the directories.
-  // Beyond Options::max_leaf_count, it does so for all leaves of the directories of earlier runs.
+  // The leaves beyond Options::max_leaf_count count as changed in every run.
   Task<Status> Run(std::function<Task<Status>(Link)> visit);
   // The number of leaves that all runs have read without taking them for repeated.
   [[nodiscard]] uint64_t GetNewLeafCount() const { return new_leaf_count_; }
@@ -90,6 +95,7 @@ class DirectoryWalk {
     // An earlier run has queued it.
     bool is_repeated = false;
     SnapshotPointer snapshot;
+    bool may_have_moved = false;
     absl::flat_hash_set<BlockPointer> trie_blocks;
   };
   struct TrieBlock {
@@ -100,6 +106,7 @@ class DirectoryWalk {
   };
   using Item = std::variant<Link, TrieBlock>;
 
+  [[nodiscard]] bool PrecedesFirstPosition(const std::string& position) const;
   void QueueItem(const std::string& position, Item item);
   Task<Status> ProcessFirstItem(const std::function<Task<Status>(Link)>& visit);
   Task<Result<RecordValue>> ReadRecord(const SnapshotPointer& snapshot, RecordAddress address);
@@ -109,7 +116,8 @@ class DirectoryWalk {
   // Queues the children of the `count` buckets from `first`, which are in a snapshot.
   Task<Status> ReadSnapshotBuckets(std::shared_ptr<Directory> directory, RecordAddress first,
                                    size_t count, std::string position);
-  bool IsRepeatedLeaf(const Directory& directory, RecordAddress bucket, const RecordValue& value);
+  bool IsRepeatedLeaf(const Directory& directory, RecordAddress bucket, const RecordValue& value,
+                      const std::string& position);
   // Returns false if `value` is no bucket.
   bool QueueChildren(const std::shared_ptr<Directory>& directory, RecordAddress bucket,
                      const RecordValue& value, const std::string& position);
@@ -130,8 +138,9 @@ class DirectoryWalk {
   uint32_t run_number_ = 0;
   // The last run that has queued each directory, by a hash of its id.
   absl::flat_hash_map<uint64_t, uint32_t> directory_runs_;
-  // Unset once there were too many.
-  std::optional<absl::flat_hash_set<uint64_t>> leaf_digests_{std::in_place};
+  absl::flat_hash_set<uint64_t> leaf_digests_;
+  // Options::max_leaf_count has kept a digest out of `leaf_digests_`.
+  bool has_omitted_digest_ = false;
   uint64_t new_leaf_count_ = 0;
 };
 

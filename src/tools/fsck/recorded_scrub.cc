@@ -45,6 +45,7 @@ class ScrubRecorder {
     }
     result_ = earlier_runs_;
     options.first_position = earlier_runs_.position;
+    options.min_change_time = earlier_runs_.min_change_time;
     options.report_progress = [this, forward = options.report_progress](const ScrubReport& report) {
       UpdateResult(report);
       if (forward) {
@@ -76,6 +77,7 @@ class ScrubRecorder {
     result_.problem_count = earlier_runs_.problem_count + report.problem_count;
     result_.unverified_count = earlier_runs_.unverified_count + report.unverified_paths.size();
     result_.position = std::max(report.position, earlier_runs_.position);
+    result_.min_change_time = report.min_change_time;
   }
 
   Task<Status> StoreCheckpoints() {

@@ -21,7 +21,7 @@ class ScrubMoveTest : public NodePairTest {
 
   // Runs `change` before each of the scrub's reads of the leaf of directories_[index].
   ScrubReport ScrubBeside(std::function<Task<Status>(size_t index)> change,
-                          const std::string& path = "/") {
+                          const ScrubOptions& options = {}) {
     change_ = std::move(change);
     lun_.SetInterceptor([this](const LunCommand& command, CommandPlan& plan) {
       for (size_t index = 0; index < directories_.size(); ++index) {
@@ -34,8 +34,18 @@ class ScrubMoveTest : public NodePairTest {
         }
       }
     });
+    return RunScrub(options);
+  }
+  ScrubReport RunScrub(const ScrubOptions& options = {}) {
     const AdminVolume volume = Run(AdminVolume::Open(process_, scrub_device_)).value();
-    return Run(ScrubVolume(volume, {.path = path})).value();
+    return Run(ScrubVolume(volume, options)).value();
+  }
+  // Of the slot of `first_`, after its next heartbeats.
+  uint32_t ReadMoveNumber() {
+    world_.RunFor(kLeasePeriod / 2);
+    const AdminVolume volume = Run(AdminVolume::Open(process_, scrub_device_)).value();
+    const auto slots = volume.DecodeSlotTable(Run(volume.ReadSlotTable()).value());
+    return slots[SlotIndex(0)].value().move_number;
   }
   Task<> RunChange(size_t index, Duration delay) {
     co_await process_.Sleep(delay);
@@ -123,8 +133,57 @@ TEST_P(ScrubMoveTest, AcceptsRenamesBesideASingleFile) {
         CO_RETURN_IF_ERROR(co_await MoveFile(index, /*uses_link=*/false));
         co_return co_await MoveFile(1 - index, /*uses_link=*/false);
       },
-      "/0/selected");
+      {.path = "/0/selected"});
   EXPECT_THAT(report.unverified_paths, IsEmpty());
+}
+
+TEST_P(ScrubMoveTest, ResumedScrubVerifiesOnlyWhatHasMovedIntoTheFinishedPart) {
+  CreateFile(S_IFREG);
+  const InodeId directory = Run(first_.MakeNode(root_, MakeName("tree"), S_IFDIR)).value().id;
+  ASSERT_OK(Run(first_.MakeNode(root_, {directory, "file"}, S_IFREG)));
+  world_.RunFor(2 * kLeasePeriod);
+  // Only the root does not precede this position.
+  const ScrubOptions options = {.first_position = "\xff",
+                                .min_change_time = RunScrub().min_change_time};
+  EXPECT_EQ(RunScrub(options).inode_count, 1);
+  ASSERT_OK(Run(MoveFile(0, /*uses_link=*/false)));
+  world_.RunFor(2 * kLeasePeriod);
+  EXPECT_EQ(RunScrub(options).inode_count, 2);
+  ASSERT_OK(Run(first_.Rename(root_, MakeName("tree"), MakeName("moved"), RenameMode::kReplace)));
+  EXPECT_EQ(RunScrub(options).inode_count, 4);
+}
+
+TEST_P(ScrubMoveTest, VerifiesAMovedFileWithoutLeafDigests) {
+  ASSERT_OK(Run(first_.MakeNode(root_, {directories_[1], "file"}, S_IFREG)));
+  world_.RunFor(2 * kLeasePeriod);
+  bool has_moved = false;
+  const ScrubReport report = ScrubBeside(
+      [&](size_t index) -> Task<Status> {
+        if (index == 0 || std::exchange(has_moved, true)) {
+          co_return Status();
+        }
+        co_return co_await MoveFile(index, /*uses_link=*/false);
+      },
+      {.max_leaf_count = 1});
+  EXPECT_EQ(report.inode_count, 2 + directories_.size());
+  EXPECT_THAT(report.unverified_paths, IsEmpty());
+}
+
+TEST_P(ScrubMoveTest, ReportsAFileThatIsRenamedPastEveryWalkWithoutLeafDigests) {
+  CreateFile(S_IFREG);
+  const ScrubReport report = ScrubBeside(
+      [this](size_t index) { return MoveFile(index, /*uses_link=*/false); }, {.max_leaf_count = 1});
+  EXPECT_THAT(report.unverified_paths, ElementsAre("/"));
+}
+
+TEST_P(ScrubMoveTest, RepairCountsAsAMove) {
+  const InodeId file = Run(second_.MakeNode(root_, MakeName("file"), S_IFREG)).value().id;
+  for (const auto& [name, id] : {std::pair("file", file), std::pair("0", directories_[0])}) {
+    const uint32_t move_number = ReadMoveNumber();
+    lun_.GetStore().Write(id.GetAddress().sector, Bytes(kSectorSize));
+    ASSERT_OK(Run(first_.RepairEntry(root_, MakeName(name))));
+    EXPECT_NE(ReadMoveNumber(), move_number) << name;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, ScrubMoveTest, testing::Bool(), GetFencingModeName);

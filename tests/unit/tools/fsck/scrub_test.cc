@@ -33,6 +33,14 @@ class ScrubTest : public testing::Test, public SampleVolume {
     };
   }
 
+  // Makes the change time of every inode older than ScrubReport::min_change_time.
+  void AdvanceClocks() {
+    const auto sleep = [&]() -> Task<> { co_await runtime.Sleep(std::chrono::seconds(1)); };
+    runtime.Run(sleep());
+    Edit<Slot>(Superblock::GetSlotAddress(kLiveSlot),
+               [&](Slot& slot) { slot.statistics.wall_time = runtime.GetWallTime(); });
+  }
+
   ScrubReport report;
   bool has_changed = false;
   SectorNumber data_sector = GetFirstSector(GetInode(file).extents[1].block);
@@ -66,6 +74,7 @@ TEST_F(ScrubTest, FindsWhatMovesIntoAVisitedDirectory) {
 }
 
 TEST_F(ScrubTest, FindsAMovedDirectoryWithoutLeafDigests) {
+  AdvanceClocks();
   FlipBit(data_sector);
   ChangeBeforeRead(outer.GetAddress(kRootBucketIndex).sector, [&] {
     RemoveEntry(outer, "inner");
@@ -90,6 +99,7 @@ TEST_F(ScrubTest, VerifiesOnlyThePath) {
 
 TEST_F(ScrubTest, ResumesFromItsCheckpointAndStoresItsResult) {
   constexpr size_t kFileCount = 1500;
+  AdvanceClocks();
   std::set<SectorNumber> unread_sectors;
   const auto add_file = [&](InodeId directory, size_t index) {
     return GetFirstSector(GetInode(AddFile(directory, std::to_string(index))).extents[0].block);
@@ -133,6 +143,22 @@ TEST_F(ScrubTest, ResumesFromItsCheckpointAndStoresItsResult) {
   EXPECT_GE(get_status().last_scrub.value().problem_count, 1);
   EXPECT_FALSE(get_status().unfinished_scrub);
   EXPECT_FALSE(scrub(SIZE_MAX).value().is_resumed);
+}
+
+// Bug 217.
+TEST_F(ScrubTest, ResumedScrubAllowsForTheSlowestClock) {
+  AdvanceClocks();
+  FlipBit(data_sector);
+  const auto resume_scrub = [&](int64_t min_change_time) {
+    const ScrubOptions options = {.first_position = "\xff", .min_change_time = min_change_time};
+    return runtime.Run(ScrubVolume(volume, options)).value().problem_count;
+  };
+  EXPECT_EQ(resume_scrub(INT64_MAX), 0);
+  // A checkpoint of release 0.4.0 has no time.
+  EXPECT_EQ(resume_scrub(0), 1);
+  Edit<Slot>(Superblock::GetSlotAddress(kLiveSlot),
+             [](Slot& slot) { slot.statistics.wall_time = 0; });
+  EXPECT_EQ(resume_scrub(INT64_MAX), 1);
 }
 
 TEST_F(ScrubTest, DoesNotChaseNewFiles) {

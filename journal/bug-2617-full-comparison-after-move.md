@@ -13,5 +13,5 @@ lost copy.
 **Test.** `bug_2617_full_comparison_after_move.py` and `bug_2903_full_comparison_after_move.py`.
 
 **Left open.** About 120 random sequences of moves caused no full comparison, because a freed copy stays readable until its block is reused. The expected failure
-`diff_uses_change_hints_for_a_moved_directory` fills the volume first. The search could ignore a directory that only the newer snapshot can read. But a lost copy looks the same, and the backup
+`ChangeHintsTest.OpenBugAreIncomplete*` erases the free blocks first. The search could ignore a directory that only the newer snapshot can read. But a lost copy looks the same, and the backup
 would then silently omit all changes below that directory, where it now fails. That was not built: only speed is at stake.

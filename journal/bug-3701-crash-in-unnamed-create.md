@@ -7,9 +7,11 @@ A refusal at the same point leaked the inode's block from the node's pool.
 
 **Fix.** The check is repeated after those reads, and both failures return the block. The call is then repeated under the next incarnation.
 
-**Test.** `QuotaAdmissionTest.UnnamedFileIsCreatedAfterATakeoverDuringItsAdmission` ends with SIGSEGV without the fix. The leak has no test. **Cost.** None.
+**Test.** `QuotaAdmissionTest.UnnamedFileIsCreatedAfterATakeoverDuringItsAdmission` ends with SIGSEGV without the fix. With the leak, `RefusedUnnamedFileReturnsItsBlock` gets `ENOSPC` (mutant `refused_unnamed_file_returns_block`). **Cost.** None.
 
 ## Other results of that review
 
-- A create without a call counter could wait twice for its admission (bug 3520), and only the last step of `close` was exempt from the call's deadline (bug 713). Both are corrected, without a test.
+- A create without a call counter could wait twice for its admission (bug 3520), and only the last step of `close` was exempt from the call's deadline (bug 713). Both are corrected.
+  The mutants `create_waits_for_one_admission` and `close_has_no_call_deadline` remove the two rules. No test can tell where in `close` the exemption starts: by reading,
+  its commit recalls only contents keys, in a background task that has no deadline.
 - **Open, not reproduced.** With `io_timeout`, any stalled command of the node ends a writeback that has waited that long for something else (bug 309). The loss of those unsynced stores is then reported.

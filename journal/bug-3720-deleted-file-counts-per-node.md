@@ -9,6 +9,6 @@
 **Fix.** A report has only the files that have never had a name, which no other node can open. Deleted files count on each node separately again, as a known issue.
 Counting them once would need inode numbers in the reports, for which the usage record has no room.
 
-**Tests.** Case 3720, which failed without the fix, and `QuotaAdmissionTest.DeletedFileWithTwoWritersCountsOnce`.
+**Tests.** Case 3720, which failed without the fix, and `QuotaAdmissionTest.DeletedFileWithTwoWritersCountsOnce` with the mutant `report_omits_deleted_files`.
 
 **Cost.** None.

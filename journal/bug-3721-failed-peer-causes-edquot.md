@@ -8,7 +8,7 @@
 
 **Fix.** `ReadmitBlocks` repeats the admission after each heartbeat. While peers have reports, it gives `EDQUOT` only after a grace period, with no takeover in progress.
 
-**Tests.** Case 3721, which failed without the fix, and `QuotaAdmissionTest.WriteAwaitsTheTakeoverOfAPeerWithAStaleReport`.
+**Tests.** Case 3721, which failed without the fix, and `QuotaAdmissionTest.WriteAwaitsTheTakeoverOfAPeerWithAStaleReport`, which fails with the former sleep too (mutant `stale_report_is_awaited`).
 
 **Cost.** Such an `EDQUOT` takes about four heartbeat intervals, or until the takeover of any unresponsive node.
 

@@ -7,3 +7,4 @@
 **Fix.** The time between two inodes counts for at most a quarter of that limit. **Cost.** None.
 
 **Test.** `QuotaAdmissionTest.StallDoesNotEndTheCountOfASmallDirectory` has the stall with which the test of bug 3120 got `EXDEV`. That test now uses a chain of slow directories.
+The mutant `stall_does_not_end_count` restores the former timer.

@@ -303,12 +303,12 @@ class FollowedFileTest : public SharedFilesTest {
   size_t follower_command_count_ = 0;
 };
 
-TEST_F(FollowedFileTest, AppendTakesFourRoundTrips) {
+TEST_F(FollowedFileTest, AppendTakesFourOrFiveRoundTrips) {
   ASSERT_NO_FATAL_FAILURE(StartFollowers(1));
   EXPECT_LT(MeasureRoundTrips(100), 4.5);
-  EXPECT_LT(follower_command_count_, 5 * kRecordCount);
+  EXPECT_LT(follower_command_count_, 4.25 * kRecordCount);
   // These split the last extent, and the write of a tree node takes one more.
-  EXPECT_LT(MeasureRoundTrips(10'000), 5.5);
+  EXPECT_LT(MeasureRoundTrips(10'000), 5.3);
 }
 
 TEST_F(FollowedFileTest, ManyFollowersAddLittle) {

@@ -1,16 +1,18 @@
+#include <gtest/gtest-spi.h>
+
 #include "node/api/backups.h"
-#include "support/project_fixture.h"
+#include "support/repair_fixture.h"
 
 namespace diskbound {
 namespace {
 
-class ChangeHintsTest : public ProjectFixture {
+class ChangeHintsTest : public RepairFixture {
  protected:
   // "DIRECTORY:NAME" for each hint, or "incomplete".
   using Hints = std::set<std::string>;
 
   void SetUp() override {
-    ProjectFixture::SetUp();
+    RepairFixture::SetUp();
     MakeProjects({"p", "q"});
     MakeDirectories({"p/a", "p/a/b", "p/c"});
     for (const char* path : {"p", "p/a", "p/a/b", "p/c"}) {
@@ -148,6 +150,23 @@ TEST_P(ChangeHintsTest, AreIncompleteOnlyIfAFileWithSeveralLinksHasChanged) {
 }
 
 // Bug 2615. The takeover marks the file without a commit.
+// Bug 2903.
+TEST_P(ChangeHintsTest, OpenBugAreIncompleteAfterAChangeInADirectoryFromAnotherProject) {
+  MakeDirectories({"q/moved"});
+  TakeSnapshot("p", "old");
+  // Only a snapshot of `q` retains the directory's version from the epoch of "old".
+  TakeSnapshot("q", "temporary");
+  ASSERT_OK(Run(first_.SetAttributes(root_, GetId("q/moved"), {.mode = 0700})));
+  ASSERT_EQ(DeleteSnapshot("q", "temporary"), 0);
+  EraseFreeBlocks();
+  MovePath("q/moved", "p/moved");
+  WriteFile("p/moved/file", "new");
+  TakeSnapshot("p", "new");
+  const std::string failure =
+      Run(Backups(second_).ListChangeHints(root_, GetId("p"), MakeRequest())).value().failure;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "has no copy for epoch");
+}
+
 TEST_P(ChangeHintsTest, NameAFileThatADeadNodeHasLockedAfterTheCut) {
   WriteFiles("p/c", 2);
   TakeSnapshot("p", "old");

@@ -320,6 +320,30 @@ TEST_P(QuotaAdmissionTest, UnnamedFileIsCreatedAfterATakeoverDuringItsAdmission)
   ExpectLimit((*file)->handle);
 }
 
+// Bug 3701. If each refusal leaked its block, the last ones would find no space.
+TEST_P(QuotaAdmissionTest, RefusedUnnamedFileReturnsItsBlock) {
+  MakeLimitedProject();
+  MakeDirectories({"p/parent", "p/parent/tree", "p/parent/tree/directory"});
+  const InodeId parent = GetId("p/parent");
+  const InodeId tree = GetId("p/parent/tree");
+  const InodeId directory = GetId("p/parent/tree/directory");
+  ASSERT_OK(Run(second_.RemoveTree(root_, GetEntry("p/parent/tree"))));
+  // The tree outlasts its parent, because no node can read its bucket.
+  const SectorNumber bucket = tree.GetAddress(kRootBucketIndex).sector;
+  lun_.SetInterceptor([bucket](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused =
+        command.sector <= bucket && bucket < command.sector + command.data.size() / kSectorSize;
+  });
+  ASSERT_OK(Run(first_.RemoveDirectory(root_, GetEntry("p/parent"))));
+  WaitForReclamation();
+  ASSERT_EQ(RunForErrno(first_.GetAttributes(parent)), ESTALE);
+  ASSERT_EQ(Run(first_.GetAttributes(directory)).value().link_count, 1);
+  const uint64_t free_count = Run(first_.GetSpaceStatistics()).value().free_block_count;
+  for (uint64_t index = 0; index <= free_count; ++index) {
+    ASSERT_EQ(RunForErrno(first_.CreateUnnamed(root_, directory, 0644, O_RDWR)), ENOENT) << index;
+  }
+}
+
 // Bug 2506.
 TEST_P(QuotaAdmissionTest, DeletedFileShowsTheQuota) {
   MakeLimitedProject();

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import time
 
 from harness import expect_equal, expect_true, get_outcome, register_case, wait_until
 from moved_directories import move_job, start_job_queue
@@ -42,9 +43,13 @@ def check_second_lock_beside_local_renames(cluster):
         cluster.start_client().start_call(rename_between_directories, f"{node}/{index}")
     wait_until(lambda: os.path.exists(f"{peer}/2/child/file"), "the renames have started")
     move_job(peer)
+    start_time = time.monotonic()
     outcome = get_outcome(lock_directory, f"{node}/running/job")
+    duration = time.monotonic() - start_time
     # The move can succeed between two renames.
     expect_true(outcome in ("ETIMEDOUT", "EAGAIN"), f"the second open and flock give {outcome}")
+    # Bug 2420.
+    expect_true(duration < 20, f"the open took {duration:.0f} s, with a lease period of 20 s")
 
 
 @register_case()

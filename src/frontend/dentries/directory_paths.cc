@@ -70,6 +70,13 @@ std::shared_ptr<BackgroundRefresh> StartBackgroundRefresh(Runtime& runtime, Task
   return refresh;
 }
 
+Status MakeMoveTimeoutError(const std::string& name) {
+  return MakeError(ETIMEDOUT,
+                   "cannot open directory {:?}: a peer has moved it while it is open, and local "
+                   "renames block the update of its path",
+                   name);
+}
+
 }  // namespace
 
 DirectoryPaths::DirectoryPaths(Runtime& runtime, Filesystem& filesystem, NodeIdTable& node_ids,
@@ -132,10 +139,25 @@ uint64_t DirectoryPaths::FindOtherOpenDentry(uint64_t node_id) const {
   return 0;
 }
 
+Task<std::optional<Status>> DirectoryPaths::RunUntilDeadline(Task<Status> task,
+                                                             MoveDeadline deadline) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+  const auto refresh = StartBackgroundRefresh(runtime_, std::move(task));
+  while (!co_await refresh->has_ended.WaitFor(kPollInterval)) {
+    if (runtime_.Now() >= deadline.time && refused_move_count_ != deadline.refused_move_count) {
+      co_return std::nullopt;
+    }
+  }
+  co_return refresh->status;
+}
+
 Task<Status> DirectoryPaths::CheckPathNotReplaced(pid_t thread_id, uint64_t node_id) {
+  const MoveDeadline deadline = {runtime_.Now() + filesystem_.GetSuperblock().lease_period / 2,
+                                 refused_move_count_};
   if (const uint64_t other = FindOtherOpenDentry(node_id);
       other != 0 && !watches_.contains(node_ids_.GetInode(node_id))) {
-    CO_RETURN_IF_ERROR(co_await WatchPath(other));
+    const std::optional<Status> status = co_await RunUntilDeadline(WatchPath(other), deadline);
+    CO_RETURN_IF_ERROR(status ? *status : MakeMoveTimeoutError(node_ids_.GetName(node_id)));
   }
   // The kernel repeats a call once, and only if it has a path.
   if (repeating_threads_.Find(thread_id) != nullptr) {
@@ -143,17 +165,16 @@ Task<Status> DirectoryPaths::CheckPathNotReplaced(pid_t thread_id, uint64_t node
   } else if (WatchesOtherPath(node_id)) {
     const auto paths = (co_await ReadSystemCall(workers_, thread_id)).GetPathArguments();
     if (paths && !paths->empty()) {
-      if (co_await IsPathReplaced(node_id)) {
+      const std::optional<bool> is_replaced = co_await IsPathReplaced(node_id, deadline);
+      if (is_replaced.value_or(false)) {
         repeating_threads_.Insert(thread_id, true);
         co_return MakeError(ESTALE);
       }
-      if (const auto watch = watches_.find(node_ids_.GetInode(node_id));
-          watch != watches_.end() && watch->second.has_move_timed_out &&
-          FindOtherOpenDentry(node_id) != 0) {
-        co_return MakeError(ETIMEDOUT,
-                            "cannot open directory {:?}: a peer has moved it while it is open, and "
-                            "local renames block the update of its path",
-                            node_ids_.GetName(node_id));
+      const auto watch = watches_.find(node_ids_.GetInode(node_id));
+      const bool has_timed_out =
+          !is_replaced.has_value() || (watch != watches_.end() && watch->second.has_move_timed_out);
+      if (has_timed_out && FindOtherOpenDentry(node_id) != 0) {
+        co_return MakeMoveTimeoutError(node_ids_.GetName(node_id));
       }
     }
   }
@@ -165,20 +186,29 @@ bool DirectoryPaths::WatchesOtherPath(uint64_t node_id) const {
                              [this](uint64_t ancestor) { return WatchesOtherDentry(ancestor); });
 }
 
-Task<bool> DirectoryPaths::IsPathReplaced(uint64_t node_id) {
+Task<Status> DirectoryPaths::CompleteRefreshes(InodeId id) {
+  const Status status = co_await RefreshName(id);
+  while (refreshing_ids_.contains(id)) {
+    co_await refresh_ended_.Wait();
+  }
+  co_return status;
+}
+
+Task<std::optional<bool>> DirectoryPaths::IsPathReplaced(uint64_t node_id, MoveDeadline deadline) {
   for (const uint64_t ancestor : ListPath(node_id)) {
     if (!WatchesOtherDentry(ancestor)) {
       continue;
     }
     const NodeIdTable::Key key = {node_ids_.GetInode(ancestor), node_ids_.GetParent(ancestor)};
     // The recall may not have arrived yet. After a failure, the new dentry takes the watch.
-    std::ignore = co_await RefreshName(key.inode);
-    while (refreshing_ids_.contains(key.inode)) {
-      co_await refresh_ended_.Wait();
-    }
+    const std::optional<Status> status =
+        co_await RunUntilDeadline(CompleteRefreshes(key.inode), deadline);
     if (WatchesOtherDentry(ancestor) &&
         node_ids_.FindNodeId(key) == watches_.at(node_ids_.GetInode(ancestor)).node_id) {
       co_return true;
+    }
+    if (!status) {
+      co_return std::nullopt;
     }
   }
   co_return false;

@@ -84,6 +84,13 @@ class DirectoryPaths {
     bool was_open_at_last_scan = false;
   };
 
+  // Expires at `time`, but only once the kernel has refused a move, and so not by an outage alone.
+  struct MoveDeadline {
+    Instant time;
+    // `refused_move_count_` at the start of the wait.
+    uint64_t refused_move_count = 0;
+  };
+
   // A path walk by the helper.
   struct HelperWalk {
     pid_t thread_id = 0;
@@ -106,8 +113,10 @@ class DirectoryPaths {
   Task<Status> WatchPath(uint64_t node_id);
   [[nodiscard]] bool WatchesOtherPath(uint64_t node_id) const;
   // Updates the watched dentries of the directories on the path of `node_id`, and returns whether
-  // lookups now yield one of them instead.
-  Task<bool> IsPathReplaced(uint64_t node_id);
+  // lookups now yield one of them instead, or nothing at `deadline`.
+  Task<std::optional<bool>> IsPathReplaced(uint64_t node_id, MoveDeadline deadline);
+  // Returns the result of `task`, or nothing at `deadline`, after which `task` continues.
+  Task<std::optional<Status>> RunUntilDeadline(Task<Status> task, MoveDeadline deadline);
   void StartCandidateScans();
   Task<> RunCandidateScans();
   // Returns the node ids of the open and the queried directories that need a watch.
@@ -120,6 +129,8 @@ class DirectoryPaths {
   Task<> MaintainWatches();
   // Moves the kernel's dentry of the directory `id` if it is watched and its name is out of date.
   Task<Status> RefreshName(InodeId id);
+  // Likewise, and then waits for the other RefreshName calls for `id`.
+  Task<Status> CompleteRefreshes(InodeId id);
   Task<Status> ServeRecall(InodeId id);
   // Watches the path of `node_id`, and updates its name.
   Task<Status> RefreshDentry(uint64_t node_id);

@@ -20,11 +20,27 @@ a damaged ancestor and the damaged journal of a slot's previous owner. The known
 **Later.** Each dropped change and each incomplete count now [requests a recount](recount-requests.md), and the simulator omits no comparison
 (`RecountRequestTest.AncestorIsUnreadableDuringAWrite` and `IncompleteCountIsRepeated`).
 
-**Still open.** A request that a full volume or a damaged catalog cannot take stays in memory, and ends with its node. It cannot precede the change, since a deletion must
-not wait for the blocks of a catalog page. Seed 350000735 showed that at commit f502a18a, as 1 of 4,000 new seeds: the catalog is unreadable, and all nodes
-crash. The simulator's check has no exemption for it. Neither option below was built.
+## Requests that ended with their node
+
+**Found by** the simulator: seed 350000735 at commit f502a18a, as 1 of 4,000 new seeds. The catalog is unreadable, and all nodes crash.
+
+**Cause.** A request that a full volume or a damaged catalog could not take was only in memory. So was the request to repeat an incomplete count, for up to a day.
 
 | option | verdict |
 | --- | --- |
+| Store it in the catalog before the change | A deletion must not wait for the blocks of a page. |
 | A flag in the slot, which a recovery turns into a request for every project | It still loses the requests of the last heartbeat interval. |
-| Store the epoch in the epoch record before the commit, like `last_unlisted_epoch`, and recount each project whose count is older | The fix to try: it needs no block and survives any crash. An ancestor that only seems unreadable, through a stale record, must not cause such a recount of all projects. |
+| Every takeover requests all recounts | Each crash would walk every project. |
+| An epoch in the epoch record, below which every count is repeated | One `remove-tree` on a full volume would walk every project, with snapshots that retain blocks. |
+| **That epoch, and a bit per project** | It needs no block. A node of 0.4.0 ignores the field. |
+
+**Fix.** The commit hook sets `EpochRecord::pending_recounts` first (rule Q8). An incomplete count leaves `requested_count_epoch` above 1, as 0.4.0 did, and the node that
+maintains the catalog repeats it.
+
+**Tests.** `RecountRequestTest.NodeFailsAfterAWriteBelowAnUnreadableAncestor`, `NodeFailsAfterAWriteBesideAnUnreadableCatalog`, `NodeFailsAfterItHasRemovedATreeOnAFullVolume`
+and `NodeFailsAfterAnIncompleteCount`.
+
+**Cost.** 36 bytes in the epoch record. One read and one compare-and-write per node, project and epoch on such a volume. With a counted project, one node reads the epoch record every ten
+heartbeats, or after each one while snapshots exist. A count that a node of 0.4.0 makes beside newer nodes is repeated after six lease periods instead of at once.
+
+**Still open.** The request is only in memory if the epoch record refuses its write too, since a deletion must work then. A node of 0.4.0 drops the field when it changes that record.

@@ -28,12 +28,26 @@ struct DeletedPeriod {
   std::array<uint8_t, 32> project_bits{};
 };
 
+// The requests for recounts that the catalog could not take.
+struct PendingRecounts {
+  bool operator==(const PendingRecounts&) const = default;
+  [[nodiscard]] bool Contains(uint16_t project) const {
+    return (project_bits.at(project / 8) >> project % 8 & 1) != 0;
+  }
+
+  // As ProjectEntry::requested_count_epoch.
+  uint32_t requested_count_epoch = 0;
+  // By ProjectId.
+  std::array<uint8_t, 32> project_bits{};
+};
+
 // The current snapshot epoch.
 struct EpochRecord {
   static constexpr RecordType kType = RecordType::kEpoch;
   void Visit(auto& archive) {
     archive(TrailingFields(epoch, is_sealing, last_cancelled_epoch, last_unlisted_epoch,
-                           tree_removal_state, deleted_hour, deleted_day));
+                           tree_removal_state, deleted_hour, deleted_day, pending_recounts,
+                           reserved_project_bits));
   }
 
   uint32_t epoch = 0;
@@ -47,6 +61,10 @@ struct EpochRecord {
   // Hints for the schedules. The backup may lag, and a node of release 0.4.0 clears them.
   DeletedPeriod deleted_hour;
   DeletedPeriod deleted_day;
+  // The backup may lag in these too, and a node of release 0.4.0 clears them.
+  PendingRecounts pending_recounts;
+  // By ProjectId: files may still store the id of this deleted project.
+  std::array<uint8_t, 32> reserved_project_bits{};
 };
 
 // Returns the addresses of the epoch record and its backup.

@@ -107,6 +107,10 @@ TEST(VolumeLayoutTest, LargestEncodingsFitInARecord) {
   EpochRecord epoch_record;
   epoch_record.deleted_day.project_bits.fill(UINT8_MAX);
   EXPECT_EQ(MeasureEncoding(epoch_record), 87);
+  epoch_record.pending_recounts.project_bits.fill(UINT8_MAX);
+  EXPECT_EQ(MeasureEncoding(epoch_record), 123);
+  epoch_record.reserved_project_bits.fill(UINT8_MAX);
+  EXPECT_EQ(MeasureEncoding(epoch_record), 155);
   EXPECT_EQ(
       MeasureEncoding(ScrubResult{.path_hash = UINT64_MAX,
                                   .position = std::string(ScrubResult::kMaxPositionSize, 'p')}),

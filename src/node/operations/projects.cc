@@ -29,24 +29,62 @@ Task<Status> WaitForSnapshotErasure(Session& session) {
   co_return Status();
 }
 
-// Makes `transaction` repeat if each unused id still has snapshots that are being erased.
-Result<ProjectId> ChooseProjectId(Session& session, Transaction& transaction,
-                                  const Catalog& catalog) {
+bool IsIdReserved(const EpochRecord& record, ProjectId id) {
+  static_assert(sizeof(EpochRecord::reserved_project_bits) * 8 == kMaxProjectCount);
+  return (record.reserved_project_bits.at(id / 8) >> id % 8 & 1) != 0;
+}
+
+Task<Status> SetIdReserved(Session& session, ProjectId id, bool is_reserved) {
+  const auto edit = [&](EpochRecord& record) {
+    if (IsIdReserved(record, id) == is_reserved) {
+      return false;
+    }
+    record.reserved_project_bits.at(id / 8) ^= 1 << id % 8;
+    return true;
+  };
+  const Result<EpochRecord> record = co_await session.GetRunner().GetEpochGate().EditRecord(edit);
+  // A deletion must work on a damaged or full LUN.
+  co_return record || IsDamage(record) || HasErrorCode(record, ENOSPC)
+      ? Status()
+      : tl::unexpected(record.error());
+}
+
+// An id that stays reserved is only chosen last.
+Task<> ReleaseId(Session& session, ProjectId id) {
+  std::ignore = co_await SetIdReserved(session, id, /*is_reserved=*/false);
+}
+
+// Prefers an id that no file stores. Makes `transaction` repeat if each unused id still has
+// snapshots that are being erased.
+Task<Result<ProjectId>> ChooseProjectId(Session& session, Transaction& transaction,
+                                        const Catalog& catalog) {
+  // A deletion that `catalog` shows has changed the record before.
+  const Result<EpochRecord> record = co_await session.GetRunner().GetEpochGate().ReadRecord();
+  if (!record && !IsDamage(record)) {
+    co_return tl::unexpected(record.error());
+  }
   bool has_unused_id = false;
+  std::optional<ProjectId> reserved_id;
   for (ProjectId id = kVolumeProject + 1; id < kMaxProjectCount; ++id) {
     if (catalog.FindProject(id) != nullptr) {
       continue;
     }
-    if (std::ranges::count(catalog.GetSnapshots(), id, &SnapshotEntry::project) == 0) {
-      return id;
+    if (std::ranges::count(catalog.GetSnapshots(), id, &SnapshotEntry::project) > 0) {
+      has_unused_id = true;
+    } else if (record && IsIdReserved(*record, id)) {
+      reserved_id = id;
+    } else {
+      co_return id;
     }
-    has_unused_id = true;
+  }
+  if (reserved_id) {
+    co_return *reserved_id;
   }
   if (has_unused_id) {
     transaction.GetRecalls().tasks.push_back(WaitForSnapshotErasure(session));
-    return MakeError(ErrorKind::kUnavailable);
+    co_return MakeError(ErrorKind::kUnavailable);
   }
-  return MakeError(ENOSPC, "the volume has {} projects, which is the limit", kMaxProjectCount);
+  co_return MakeError(ENOSPC, "the volume has {} projects, which is the limit", kMaxProjectCount);
 }
 
 // Makes the directory `id` the root of `project` or, with kVolumeProject, of none.
@@ -77,15 +115,19 @@ Task<Result<std::optional<ProjectEntry>>> FindOuterProject(Node& node, Session& 
 }
 
 Task<Status> UpdateOuterProject(Node& node, Session& session, InodeId directory, uint32_t epoch,
-                                bool is_deletion) {
+                                std::optional<ProjectId> deleted_id) {
   // The cut makes every node forget what it knows of `directory`.
   CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().EndEpoch(epoch));
   CO_ASSIGN_OR_RETURN(const auto outer, co_await FindOuterProject(node, session, directory));
   if (outer && outer->HasUsage()) {
     co_await node.recounter.StartRecount(session, outer->root);
-  } else if (outer && is_deletion) {
+    if (deleted_id) {
+      co_await ReleaseId(session, *deleted_id);
+    }
+  } else if (outer && deleted_id) {
     // No recount replaces the id of the deleted project in its files, and a new project reuses it.
-    co_await TransferStoredProjects(node, session, directory);
+    co_await TransferStoredProjects(
+        node, session, directory, [&session, id = *deleted_id] { return ReleaseId(session, id); });
   }
   co_return Status();
 }
@@ -93,9 +135,9 @@ Task<Status> UpdateOuterProject(Node& node, Session& session, InodeId directory,
 // The files of `directory` have left or joined the project around it in `epoch`, after
 // Quotas::PrepareCommit had requested its recount.
 Task<> FinishProjectChange(Node& node, Session& session, InodeId directory, uint32_t epoch,
-                           bool is_deletion) {
+                           std::optional<ProjectId> deleted_id) {
   if (const Status status =
-          co_await UpdateOuterProject(node, session, directory, epoch, is_deletion);
+          co_await UpdateOuterProject(node, session, directory, epoch, deleted_id);
       !status) {
     spdlog::warn("cannot yet recount the project around directory {}: {}", directory.block,
                  status.error().ToString());
@@ -119,7 +161,7 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
           co_return MakeError(EEXIST, "already the root of a project");
         }
         if (directory != volume_root) {
-          CO_ASSIGN_OR_RETURN(entry.id, ChooseProjectId(session, transaction, catalog));
+          CO_ASSIGN_OR_RETURN(entry.id, co_await ChooseProjectId(session, transaction, catalog));
           CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, directory, entry.id));
         }
         entry.requested_count_epoch = transaction.GetEpoch() + 1;
@@ -128,7 +170,7 @@ Task<Status> AddProject(Node& node, Session& session, const Credentials& caller,
       }));
   co_await node.recounter.StartRecount(session, directory);
   co_await FinishProjectChange(node, session, directory, entry.requested_count_epoch - 1,
-                               /*is_deletion=*/false);
+                               /*deleted_id=*/std::nullopt);
   co_return Status();
 }
 
@@ -142,6 +184,7 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
   CO_RETURN_IF_ERROR(CheckProjectAdministrator(caller, "delete a project"));
   bool is_removed = false;
   uint32_t epoch = 0;
+  ProjectId id = kVolumeProject;
   const auto remove = [&](Transaction& transaction, const Catalog& catalog,
                           CatalogEditor& editor) -> Task<Status> {
     is_removed = false;
@@ -157,8 +200,10 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
         co_return co_await MarkSnapshotAsDeleting(transaction, editor, snapshot);
       }
     }
-    if (entry->id != kVolumeProject) {
+    id = entry->id;
+    if (id != kVolumeProject) {
       CO_RETURN_IF_ERROR(co_await SetRootProject(session, transaction, root, kVolumeProject));
+      CO_RETURN_IF_ERROR(co_await SetIdReserved(session, id, /*is_reserved=*/true));
     }
     is_removed = true;
     epoch = transaction.GetEpoch();
@@ -167,7 +212,7 @@ Task<Status> RemoveProject(Node& node, Session& session, const Credentials& call
   while (!is_removed) {
     CO_RETURN_IF_ERROR(co_await ChangeCatalog(session, node.catalog, remove));
   }
-  co_await FinishProjectChange(node, session, root, epoch, /*is_deletion=*/true);
+  co_await FinishProjectChange(node, session, root, epoch, id);
   co_return Status();
 }
 

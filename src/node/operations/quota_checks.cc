@@ -168,12 +168,14 @@ Task<Status> StoreTreeProject(Node& node, Session& session, InodeId directory) {
 }
 
 Task<> RunTreeTransfer(Node& node, Session& session, InodeId directory,
-                       std::shared_ptr<Event> finished) {
+                       std::function<Task<>()> on_success, std::shared_ptr<Event> finished) {
   if (const Status status = co_await StoreTreeProject(node, session, directory); !status) {
     spdlog::warn(
         "files with several links below directory {} stay charged to their previous "
         "project until `project recount` of the new one: {}",
         directory.block, status.error().ToString());
+  } else if (on_success) {
+    co_await on_success();
   }
   finished->Set();
 }
@@ -475,9 +477,11 @@ Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId dire
   }
 }
 
-Task<> TransferStoredProjects(Node& node, Session& session, InodeId directory) {
+Task<> TransferStoredProjects(Node& node, Session& session, InodeId directory,
+                              std::function<Task<>()> on_success) {
   const auto finished = std::make_shared<Event>(node.volume.GetRuntime());
-  session.GetChannel().GetTasks().Spawn(RunTreeTransfer(node, session, directory, finished));
+  session.GetChannel().GetTasks().Spawn(
+      RunTreeTransfer(node, session, directory, std::move(on_success), finished));
   co_await finished->WaitFor(kTreeWalkTimeout);
 }
 

@@ -33,7 +33,9 @@ Task<> RecordQuotaProject(Node& node, Session& session, InodeId id, InodeId dire
 
 // Follows the cut after `directory` has changed its project. Charges the files below it that
 // satisfy HasStoredProject to the new one, which continues in the background after a short wait.
-Task<> TransferStoredProjects(Node& node, Session& session, InodeId directory);
+// Runs `on_success`, if it is set, once the walk has ended without an error.
+Task<> TransferStoredProjects(Node& node, Session& session, InodeId directory,
+                              std::function<Task<>()> on_success = {});
 
 // Reduces `space` to the quota of the project that contains the inode `id`, if it has one.
 Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& space);

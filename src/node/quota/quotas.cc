@@ -174,7 +174,7 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
   // The catalog is damaged.
   if (!catalog) {
     if (!ListUsageChanges(transaction).empty()) {
-      requests_.DeferRequestOnCommit(transaction, kAllProjects);
+      co_return co_await requests_.RequirePendingRequest(session, transaction, kAllProjects);
     }
     co_return Status();
   }
@@ -193,11 +193,10 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
     CO_ASSIGN_OR_RETURN(admissions.emplace_back(), co_await AdmitEntry(session, project, growth));
   }
   for (const ProjectId project : plan.inexact_projects) {
-    // The usual cause of an unknown project is a stale record, with which the attempt fails.
     if (project == kAllProjects) {
-      requests_.DeferRequestOnCommit(transaction, project);
+      CO_RETURN_IF_ERROR(co_await requests_.RequirePendingRequest(session, transaction, project));
     } else {
-      CO_RETURN_IF_ERROR(requests_.RequireRequest(session, transaction, project));
+      CO_RETURN_IF_ERROR(co_await requests_.RequireRequest(session, transaction, project));
     }
   }
   UsageChanges& changes = plan.changes;

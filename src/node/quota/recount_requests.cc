@@ -30,6 +30,19 @@ Task<Status> EditRequest(Session& session, ProjectId project, RequestEdit edit) 
       Visibility::kInternal);
 }
 
+// Adds a request that covers the transactions of `epoch`. Returns whether `recounts` has changed.
+bool AddPendingRequest(PendingRecounts& recounts, ProjectId project, uint32_t epoch) {
+  static_assert(sizeof(PendingRecounts::project_bits) * 8 == kMaxProjectCount);
+  const PendingRecounts previous = recounts;
+  recounts.requested_count_epoch = std::max(recounts.requested_count_epoch, epoch + 1);
+  if (project == kAllProjects) {
+    recounts.project_bits.fill(UINT8_MAX);
+  } else {
+    recounts.project_bits.at(project / 8) |= 1 << project % 8;
+  }
+  return recounts != previous;
+}
+
 }  // namespace
 
 Task<Status> CloseRecountRequest(Session& session, ProjectId project) {
@@ -56,24 +69,23 @@ std::set<ProjectId> RecountRequests::TakeSettledRequests(uint32_t epoch) {
                                                         : std::set<ProjectId>();
 }
 
-Status RecountRequests::RequireRequest(Session& session, Transaction& transaction,
-                                       ProjectId project) {
+Task<Status> RecountRequests::RequireRequest(Session& session, Transaction& transaction,
+                                             ProjectId project) {
   // It was read in the transaction's epoch or later, so it shows each earlier CloseRecountRequest.
   const CatalogPointer catalog = session.GetCoverage().GetCatalog();
   const ProjectEntry* const entry = catalog ? catalog->FindProject(project) : nullptr;
   if (catalog && (entry == nullptr || !entry->HasUsage() ||
                   entry->requested_count_epoch > transaction.GetEpoch())) {
-    return {};
+    co_return Status();
   }
   // A transaction that frees space must not wait for the blocks of a page.
   if (!catalog || volume_.GetRuntime().Now() < retry_time_ ||
       !session.GetAllocator().ExpectsSpace(
           std::tuple_size_v<decltype(CatalogPagePointer::blocks)>)) {
-    DeferRequestOnCommit(transaction, project);
-    return {};
+    co_return co_await RequirePendingRequest(session, transaction, project);
   }
   transaction.GetRecalls().tasks.push_back(StoreRequiredRequest(session, project));
-  return MakeError(ErrorKind::kUnavailable);
+  co_return MakeError(ErrorKind::kUnavailable);
 }
 
 Task<Status> RecountRequests::StoreRequiredRequest(Session& session, ProjectId project) {
@@ -87,12 +99,64 @@ Task<Status> RecountRequests::StoreRequiredRequest(Session& session, ProjectId p
   co_return Status();
 }
 
-void RecountRequests::DeferRequestOnCommit(Transaction& transaction, ProjectId project) {
+Task<Status> RecountRequests::RequirePendingRequest(Session& session, Transaction& transaction,
+                                                    ProjectId project) {
   transaction.OnEnd([this, project](Transaction::AttemptResult result) {
     if (result == Transaction::AttemptResult::kCommitted) {
       DeferRequest(project);
     }
   });
+  const auto add_request = [&](EpochRecord& record) {
+    return AddPendingRequest(record.pending_recounts, project, transaction.GetEpoch());
+  };
+  if (EpochRecord known = {.pending_recounts = stored_recounts_}; !add_request(known)) {
+    co_return Status();
+  }
+  // The usual cause of an unknown project is a stale record, which must not recount all projects.
+  if (project == kAllProjects) {
+    const Status status = co_await transaction.ValidateAll();
+    CO_RETURN_IF_ERROR(IsDamage(status) ? Status() : status);
+  }
+  CountBranch("quota.pending_request_stored");
+  const Result<EpochRecord> record =
+      co_await session.GetRunner().GetEpochGate().EditRecord(add_request);
+  // A deletion must work on a damaged or full LUN.
+  if (IsDamage(record) || HasErrorCode(record, ENOSPC)) {
+    CountBranch("quota.pending_request_refused");
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(record);
+  stored_recounts_ = record->pending_recounts;
+  co_return Status();
+}
+
+Task<> RecountRequests::AdoptPendingRequests(Session& session) {
+  EpochGate& gate = session.GetRunner().GetEpochGate();
+  const Result<EpochRecord> record = co_await gate.ReadRecord();
+  if (!record || record->pending_recounts == PendingRecounts()) {
+    co_return;
+  }
+  const PendingRecounts& pending = record->pending_recounts;
+  // After the record, so that the first count of a project that it lacks satisfies the request.
+  const Result<CatalogPointer> catalog = co_await session.GetCoverage().GetCatalogReader().Read();
+  if (!catalog) {
+    co_return;
+  }
+  bool has_all_requests = true;
+  for (const ProjectEntry& project : (*catalog)->GetProjects()) {
+    if (project.HasUsage() && pending.Contains(project.id) &&
+        std::max(project.count_epoch, project.requested_count_epoch) <
+            pending.requested_count_epoch) {
+      CountBranch("quota.pending_request_adopted");
+      DeferRequest(project.id);
+      has_all_requests = false;
+    }
+  }
+  if (has_all_requests) {
+    std::ignore = co_await gate.EditRecord([&](EpochRecord& current) {
+      return std::exchange(current.pending_recounts, {}) == pending;
+    });
+  }
 }
 
 void RecountRequests::DeferRequest(ProjectId project, Duration delay) {

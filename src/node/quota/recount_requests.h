@@ -17,10 +17,14 @@ class RecountRequests {
 
   // For a `transaction` that may leave the usage of `project` inexact. Unless a stored request
   // covers its epoch, adds a recall that stores one, and fails with kUnavailable. On a full volume
-  // or with a damaged catalog, the transaction commits first.
-  Status RequireRequest(Session& session, Transaction& transaction, ProjectId project);
-  // Calls DeferRequest if `transaction` commits.
-  void DeferRequestOnCommit(Transaction& transaction, ProjectId project);
+  // or with a damaged catalog, calls RequirePendingRequest instead.
+  Task<Status> RequireRequest(Session& session, Transaction& transaction, ProjectId project);
+  // Stores the request in EpochRecord::pending_recounts, which needs no block, and calls
+  // DeferRequest if `transaction` commits. `project` may be kAllProjects.
+  Task<Status> RequirePendingRequest(Session& session, Transaction& transaction, ProjectId project);
+  // For the node that maintains the catalog: calls DeferRequest for each of the epoch record's
+  // pending requests that the catalog lacks, and clears them once it has all.
+  Task<> AdoptPendingRequests(Session& session);
   // Keeps a request in memory, to be stored after `delay`. `project` may be kAllProjects.
   void DeferRequest(ProjectId project, Duration delay = Duration::zero());
   // Tries to store those whose time has come.
@@ -43,6 +47,8 @@ class RecountRequests {
   std::optional<uint32_t> observed_epoch_;
   // A request could not be stored, so RequireRequest defers the others until this time.
   Instant retry_time_{};
+  // The epoch record has had these, so either it or the catalog has them now.
+  PendingRecounts stored_recounts_;
 };
 
 // Lets a recount of the current epoch satisfy the open request of `project`, if it has one.

@@ -12,9 +12,11 @@
 namespace diskbound {
 namespace {
 
-// ProjectEntry::requested_count_epoch after a count that has satisfied its request. Release 0.4.0
-// left the request, whose value is this only in epoch 0.
+// ProjectEntry::requested_count_epoch after a complete count that has satisfied its request.
+// Release 0.4.0 left the request, whose value is this only in epoch 0.
 constexpr uint32_t kSatisfiedRequestEpoch = 1;
+// For how long a count that meets damage is repeated.
+constexpr int kRetryLeasePeriodCount = 3;
 
 // The snapshot of a count retains deleted files and copies of records, which may be all that fills
 // the volume.
@@ -67,11 +69,26 @@ Task<> Recounter::ServeRequests(Session& session) {
   }
 }
 
-bool Recounter::MayPredateRequests(const ProjectEntry& project) const {
+void Recounter::RepeatUnreliableCount(const ProjectEntry& project) {
+  constexpr Duration kMaxRetryDelay = std::chrono::hours(24);
+  if (!project.HasUsage() || project.NeedsRecount()) {
+    return;
+  }
+  const bool predates_mount = project.count_epoch <= first_epoch_.value_or(0);
   // Release 0.4.0 satisfied a request of epoch 0 in one of the first two epochs.
-  return project.HasUsage() && !project.NeedsRecount() &&
-         (project.requested_count_epoch != kSatisfiedRequestEpoch ||
-          project.count_epoch <= std::min(first_epoch_.value_or(0), 2U));
+  if (project.requested_count_epoch == kSatisfiedRequestEpoch &&
+      !(predates_mount && project.count_epoch <= 2)) {
+    retries_.erase(project.id);
+  } else if (predates_mount) {
+    CountBranch("quota.old_count_repeated");
+    requests_.DeferRequest(project.id);
+  } else if (Retry& retry = retries_[project.id];
+             std::exchange(retry.count_epoch, project.count_epoch) != project.count_epoch) {
+    CountBranch("quota.incomplete_count_repeated");
+    const Duration timeout = volume_.GetSuperblock().lease_period * kRetryLeasePeriodCount;
+    retry.delay = std::min(2 * std::max(retry.delay, timeout), kMaxRetryDelay);
+    requests_.DeferRequest(project.id, retry.delay);
+  }
 }
 
 Task<Status> Recounter::RequestRecount(Session& session, InodeId root, bool only_if_counted) {
@@ -112,14 +129,11 @@ Task<> Recounter::StartRecount(Session& session, InodeId root) {
   co_await run->finished.WaitFor(volume_.GetTiming().heartbeat_interval / 2);
 }
 
-void Recounter::AdoptRecounts(Session& session, const Catalog& catalog) {
+Task<> Recounter::AdoptRecounts(Session& session, const Catalog& catalog) {
   const Instant now = volume_.GetRuntime().Now();
   std::map<InodeId, Instant> adoption_times;
   for (const ProjectEntry& project : catalog.GetProjects()) {
-    if (MayPredateRequests(project)) {
-      CountBranch("quota.old_count_repeated");
-      requests_.DeferRequest(project.id);
-    }
+    RepeatUnreliableCount(project);
     if (!project.NeedsRecount() &&
         catalog.FindSnapshot(project.id, kRecountSnapshotName) == nullptr) {
       continue;
@@ -134,6 +148,9 @@ void Recounter::AdoptRecounts(Session& session, const Catalog& catalog) {
     adoption_times.emplace(project.root, time);
   }
   adoption_times_ = std::move(adoption_times);
+  if (std::ranges::any_of(catalog.GetProjects(), &ProjectEntry::HasUsage)) {
+    co_await requests_.AdoptPendingRequests(session);
+  }
 }
 
 uint64_t Recounter::GetProgress(InodeId root) const {
@@ -247,33 +264,28 @@ Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
   CO_ASSIGN_OR_RETURN(const Usage changes,
                       co_await SumUsageChanges(session.GetReader(), *counters, snapshot.project,
                                                snapshot.epoch + 1, &damage));
-  if (damage) {
-    retry_delays_.erase(project.id);
-  } else {
+  if (!damage) {
     CO_RETURN_IF_ERROR(AcceptIncompleteCount(snapshot, damage.error()));
   }
   CountBranch("quota.project_counted");
-  co_return co_await StoreCount(session, snapshot, run.count.usage + -changes);
+  co_return co_await StoreCount(session, snapshot, run.count.usage + -changes,
+                                /*is_complete=*/damage.has_value());
 }
 
 Status Recounter::AcceptIncompleteCount(const SnapshotEntry& snapshot, const Error& damage) {
-  constexpr int kRetryLeasePeriodCount = 3;
-  constexpr Duration kMaxRetryDelay = std::chrono::hours(24);
   const Duration timeout = volume_.GetSuperblock().lease_period * kRetryLeasePeriodCount;
   const Duration age(volume_.GetRuntime().GetWallTime() - snapshot.creation_time);
   if (std::chrono::abs(age) < timeout) {
     CountBranch("quota.recount_postponed");
     return tl::unexpected(damage);
   }
-  Duration& delay = retry_delays_.try_emplace(snapshot.project, timeout).first->second;
-  delay = std::min(2 * delay, kMaxRetryDelay);
-  requests_.DeferRequest(snapshot.project, delay);
   spdlog::warn("the usage of project {} omits damaged records until a later recount: {}",
                snapshot.project, damage.ToString());
   return {};
 }
 
-Task<Status> Recounter::StoreCount(Session& session, SnapshotEntry snapshot, Usage base_usage) {
+Task<Status> Recounter::StoreCount(Session& session, SnapshotEntry snapshot, Usage base_usage,
+                                   bool is_complete) {
   co_return co_await ChangeCatalog(
       session, catalog_,
       [&](Transaction& /*transaction*/, const Catalog& catalog,
@@ -289,7 +301,10 @@ Task<Status> Recounter::StoreCount(Session& session, SnapshotEntry snapshot, Usa
         ProjectEntry entry = *stored;
         entry.base_usage = base_usage;
         entry.count_epoch = snapshot.epoch + 1;
-        if (!entry.NeedsRecount()) {
+        if (!is_complete) {
+          entry.requested_count_epoch =
+              std::max(entry.requested_count_epoch, kSatisfiedRequestEpoch + 1);
+        } else if (!entry.NeedsRecount()) {
           entry.requested_count_epoch = kSatisfiedRequestEpoch;
         }
         co_return co_await editor.PutProject(std::move(entry));

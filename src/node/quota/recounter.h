@@ -25,8 +25,8 @@ class Recounter {
   Task<> StartRecount(Session& session, InodeId root);
   // For the node that maintains the catalog: starts the recounts that have waited for a lease
   // period, because their request is open or their node may have ended. Also requests one for each
-  // usage that release 0.4.0 has counted.
-  void AdoptRecounts(Session& session, const Catalog& catalog);
+  // usage that release 0.4.0 has counted, each incomplete count and each pending request.
+  Task<> AdoptRecounts(Session& session, const Catalog& catalog);
 
   // How many inodes this node's walk of the project has counted, or 0.
   [[nodiscard]] uint64_t GetProgress(InodeId root) const;
@@ -43,6 +43,12 @@ class Recounter {
     bool owns_snapshot = false;
   };
 
+  struct Retry {
+    // The count that is repeated after `delay`.
+    uint32_t count_epoch = 0;
+    Duration delay{};
+  };
+
   // Stores and starts the requests of this node, until the channel is revoked.
   Task<> ServeRequests(Session& session);
   std::shared_ptr<Run> SpawnRun(Session& session, InodeId root);
@@ -54,8 +60,10 @@ class Recounter {
   // For a count of `snapshot` that has skipped `damage`. A medium error can be transient, so this
   // fails, and AdoptRecounts repeats the count, until the snapshot is three lease periods old.
   Status AcceptIncompleteCount(const SnapshotEntry& snapshot, const Error& damage);
-  Task<Status> StoreCount(Session& session, SnapshotEntry snapshot, Usage base_usage);
-  [[nodiscard]] bool MayPredateRequests(const ProjectEntry& project) const;
+  Task<Status> StoreCount(Session& session, SnapshotEntry snapshot, Usage base_usage,
+                          bool is_complete);
+  // Requests a recount if the stored count of `project` is incomplete, or may be of release 0.4.0.
+  void RepeatUnreliableCount(const ProjectEntry& project);
 
   Volume& volume_;
   CatalogReader& catalog_;
@@ -63,8 +71,8 @@ class Recounter {
   RecountRequests& requests_;
   // The epoch in which this node first joined.
   std::optional<uint32_t> first_epoch_;
-  // By project: the delay after which its last incomplete count is repeated.
-  std::map<ProjectId, Duration> retry_delays_;
+  // For each project whose last count is incomplete.
+  std::map<ProjectId, Retry> retries_;
   // Both by the project's root.
   std::map<InodeId, std::shared_ptr<Run>> runs_;
   std::map<InodeId, Instant> adoption_times_;

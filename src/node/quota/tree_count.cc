@@ -98,13 +98,13 @@ Task<Status> StoreFileProject(Session& session, RecountRequests& requests,
                         co_await MayHaveLeftProject(session, file, inode, project));
     if (may_have_left) {
       // Only another walk can tell whether a link remains in `project`.
-      co_return requests.RequireRequest(session, transaction, project);
+      co_return co_await requests.RequireRequest(session, transaction, project);
     }
     const CatalogPointer catalog = session.GetCoverage().GetCatalog();
     if (!may_return || !catalog ||
         transaction.GetOriginal(file.id.GetAddress())->tag.epoch <
             catalog->GetMarkEpoch(inode.project, transaction.GetEpoch())) {
-      CO_RETURN_IF_ERROR(requests.RequireRequest(session, transaction, inode.project));
+      CO_RETURN_IF_ERROR(co_await requests.RequireRequest(session, transaction, inode.project));
     }
     inode.project = project;
     transaction.Write(file.id.GetAddress(), inode);

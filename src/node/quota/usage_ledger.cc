@@ -126,7 +126,7 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
                                        uint32_t mark_epoch, Usage change) {
   if (session_.GetVolume().GetRuntime().Now() < retry_times_[project]) {
     CountBranch("quota.change_dropped");
-    co_return requests_.RequireRequest(session_, transaction, project);
+    co_return co_await requests_.RequireRequest(session_, transaction, project);
   }
   Account& account = GetAccount(project);
   CO_ASSIGN_OR_RETURN(auto stored, co_await ReadRecord(transaction, project));
@@ -138,7 +138,7 @@ Task<Status> UsageLedger::WriteCounter(Transaction& transaction, ProjectId proje
     const auto journal = co_await session_.GetReader().ReadJournal(counter.owner);
     if (IsDamage(journal)) {
       CountBranch("quota.change_dropped");
-      CO_RETURN_IF_ERROR(requests_.RequireRequest(session_, transaction, project));
+      CO_RETURN_IF_ERROR(co_await requests_.RequireRequest(session_, transaction, project));
     } else {
       CO_RETURN_IF_ERROR(journal);
       counter.total += GetUsageDelta(journal->value, project);

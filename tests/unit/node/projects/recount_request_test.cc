@@ -1,5 +1,6 @@
 // Whatever leaves a usage inexact is followed by a recount, without an operator.
 #include "base/coverage.h"
+#include "format/reserved_records.h"
 #include "support/quota_fixture.h"
 
 namespace diskbound {
@@ -41,6 +42,26 @@ class RecountRequestTest : public QuotaFixture {
     world_.RunFor(20 * kLeasePeriod);
     EXPECT_EQ(ReadUsage(path), std::pair(block_count, file_count));
     ExpectExactCounters();
+  }
+  // Appends 3 blocks to `p/d/file` while `first_` cannot read the block of `sector`, and then
+  // stalls that node.
+  void AppendBesideDamageAndStall(SectorNumber sector) {
+    const FileHandle handle = Run(first_.Open(root_, GetId("p/d/file"), O_WRONLY)).value();
+    // The cut makes the node read the catalog and the file's ancestors again.
+    TakeSnapshot("q", "s");
+    InterceptFirst([sector](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = GetContainingBlock(command.sector) == GetContainingBlock(sector);
+    });
+    ASSERT_OK(Run(Append(first_, handle, MakeData(3))));
+    ASSERT_OK(Run(first_.Sync(handle)));
+    first_.Release(handle);
+    StallFirst();
+  }
+  EpochRecord ReadEpochRecord() {
+    const Superblock& superblock = first_.GetSuperblock();
+    return VolumeView(lun_.GetStore(), superblock)
+        .ReadRecord<EpochRecord>(GetEpochAddresses(superblock).front())
+        .value();
   }
   int SetSchedule(const std::string& project, uint16_t keep_hourly) {
     return RunForErrno(Projects(first_).SetSchedule(root_, GetId(project), {keep_hourly, 0}));
@@ -177,6 +198,139 @@ TEST_P(RecountRequestTest, IncompleteCountIsRepeated) {
   EXPECT_EQ(ReadUsage("p"), std::pair(1, 2));
   Heal();
   ExpectUsageAfterRecounts("p", 3, 3);
+}
+
+// Bug 2206.
+TEST_P(RecountRequestTest, NodeFailsAfterAWriteBelowAnUnreadableAncestor) {
+  MakeTree();
+  AppendBesideDamageAndStall(GetId("p/d").GetAddress().sector);
+  ExpectUsageAfterRecounts("p", 6, 3);
+  EXPECT_EQ(ReadEpochRecord().pending_recounts, PendingRecounts());
+  Heal();
+}
+
+// Bug 2206.
+TEST_P(RecountRequestTest, NodeFailsAfterAWriteBesideAnUnreadableCatalog) {
+  MakeTree();
+  TakeBranchCounts();
+  AppendBesideDamageAndStall(GetCatalogAddress(first_.GetSuperblock()).sector);
+  ASSERT_GT(TakeBranchCounts()["snapshot.catalog_damaged"], 0);
+  ExpectUsageAfterRecounts("p", 6, 3);
+  Heal();
+}
+
+// Bug 2206.
+TEST_P(RecountRequestTest, NodeFailsAfterItHasRemovedATreeOnAFullVolume) {
+  MakeTree();
+  const EntryName entry = GetEntry("p/d");
+  const OpenedFile filler = OpenAndAppend(first_, "filler", "x");
+  for (size_t block_count = 256; block_count > 0; block_count /= 2) {
+    while (Run(Append(first_, filler.handle, MakeData(block_count))) &&
+           Run(first_.Sync(filler.handle))) {
+    }
+  }
+  first_.Release(filler.handle);
+  world_.RunFor(kLeasePeriod);
+  TakeBranchCounts();
+  InterruptAfterCommit(first_.RemoveTree(root_, entry));
+  ASSERT_OK(Run(second_.Unlink(root_, MakeName("filler"))));
+  ExpectUsageAfterRecounts("p", 1, 1);
+  auto counts = TakeBranchCounts();
+  EXPECT_EQ(counts["quota.pending_request_stored"], 1);
+  // `q` is not recounted.
+  EXPECT_EQ(counts["quota.project_counted"], 1);
+  Heal();
+}
+
+// Bug 2206.
+TEST_P(RecountRequestTest, NodeFailsAfterAnIncompleteCount) {
+  MakeTree();
+  const SectorNumber sector = GetId("p/d/file").GetAddress().sector;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  ASSERT_EQ(ReadUsage("p"), std::pair(1, 2));
+  StallFirst();
+  ExpectUsageAfterRecounts("p", 3, 3);
+  Heal();
+}
+
+TEST_P(RecountRequestTest, PendingRequestOutlastsANodeThatAdoptsIt) {
+  MakeTree();
+  AppendBesideDamageAndStall(GetId("p/d").GetAddress().sector);
+  TakeBranchCounts();
+  ASSERT_TRUE(world_.RunUntil(
+      [] { return TakeBranchCounts()["quota.pending_request_adopted"] > 0; }, 10 * kLeasePeriod));
+  // The node stores the request only after its next heartbeat.
+  world_.RunFor(100ms);
+  ASSERT_EQ(TakeBranchCounts()["quota.recount_requested"], 0);
+  EXPECT_NE(ReadEpochRecord().pending_recounts, PendingRecounts());
+  Heal();
+}
+
+TEST_P(RecountRequestTest, IncompleteCountsAreRepeatedAfterDoublingDelays) {
+  MakeTree();
+  const SectorNumber sector = GetId("p/d/file").GetAddress().sector;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.sector == sector;
+  });
+  TakeBranchCounts();
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  // The delays are 6, 12, 24 and 48 lease periods, and each count takes about 4.
+  world_.RunFor(90 * kLeasePeriod);
+  EXPECT_EQ(TakeBranchCounts()["quota.project_counted"], 4);
+  Heal();
+}
+
+TEST_P(RecountRequestTest, StaleParentOfAFileCausesNoRecount) {
+  MakeTree();
+  TakeSnapshot("q", "s");
+  WriteFile("q/enters_epoch", "");
+  const EntryName source = GetEntry("p/d/file");
+  const EntryName target = GetEntry("p/file");
+  const EntryName directory = GetEntry("p/d");
+  const InodeId id = GetId("p/d/file");
+  ASSERT_OK(Run(second_.Rename(root_, source, target, RenameMode::kReplace)));
+  ASSERT_OK(Run(second_.RemoveDirectory(root_, directory)));
+  TakeBranchCounts();
+  ASSERT_OK(Run(first_.Link(root_, id, {target.directory, "link"})));
+  ExpectUsageAfterRecounts("p", 3, 2);
+  EXPECT_EQ(TakeBranchCounts()["quota.project_counted"], 0);
+}
+
+// Bug 2205.
+TEST_P(RecountRequestTest, NewProjectInheritsNoLinkedFileAfterAnInterruptedDeletion) {
+  MakeTree();
+  MakeDirectories({"new"});
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/kept"), GetEntry("p/link"))));
+  const InodeId file = GetId("p/kept");
+  const InodeId new_root = GetId("new");
+  bool is_walking = false;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    is_walking = is_walking || command.sector == file.GetAddress().sector;
+    plan.is_held = is_walking;
+  });
+  ASSERT_OK(Run(Projects(first_).DeleteProject(root_, GetId("p"))));
+  ASSERT_TRUE(is_walking);
+  world_.RunFor(6 * kLeasePeriod);
+  ASSERT_OK(Run(Projects(second_).CreateProject(root_, new_root)));
+  ASSERT_OK(Run(Projects(second_).SetQuota(root_, new_root, {true, true, kBlockSize, 0})));
+  const FileHandle handle = Run(second_.Open(root_, file, O_WRONLY)).value();
+  EXPECT_TRUE(Run(Append(second_, handle, MakeData(10))));
+  EXPECT_TRUE(Run(second_.Sync(handle)));
+  second_.Release(handle);
+  EXPECT_EQ(ReadUsage("new"), std::pair(0, 0));
+  Heal();
+}
+
+TEST_P(RecountRequestTest, DeletedProjectReleasesItsId) {
+  MakeTree();
+  MakeProjects({"q/inner"});
+  for (const std::string path : {"p", "q/inner"}) {
+    ASSERT_OK(Run(Projects(first_).DeleteProject(root_, GetId(path))));
+    EXPECT_THAT(ReadEpochRecord().reserved_project_bits, testing::Each(0)) << path;
+  }
 }
 
 TEST_P(RecountRequestTest, ProjectsThatShareAFileStopRecounting) {

@@ -102,11 +102,17 @@ class TreeReader {
     }
     CountBranch("check.snapshot_copy");
     ASSIGN_OR_RETURN(RecordCopy copy, ReadCopy(address, tag));
-    if (const auto older =
-            std::ranges::upper_bound(copy.older_copies, epoch_, {}, &VersionTag::epoch);
-        older != copy.older_copies.end()) {
+    // Only the first copy of a list, which may have been unreadable, can stand for older ones.
+    for (bool may_continue = true; may_continue;) {
+      const auto older =
+          std::ranges::upper_bound(copy.older_copies, epoch_, {}, &VersionTag::epoch);
+      if (older == copy.older_copies.end()) {
+        break;
+      }
       CountBranch("check.snapshot_older_copy");
+      may_continue = older == copy.older_copies.begin();
       ASSIGN_OR_RETURN(copy, ReadCopy(address, *older));
+      may_continue = may_continue && copy.birth_epoch > epoch_;
     }
     return std::move(copy.body);
   }

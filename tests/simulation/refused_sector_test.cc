@@ -1,5 +1,6 @@
 // Cases that random seeds with refused commands have found.
 #include "format/slot_area.h"
+#include "node/api/projects.h"
 #include "support/scenario_support.h"
 #include "testing/simulator/history_checker.h"
 #include "unit/node/session/slot_support.h"
@@ -105,6 +106,39 @@ TEST_P(RefusedSectorTest, ReportOfOneLossDoesNotCoverTheNext) {
 
 TEST_P(RefusedSectorTest, ReportOfNoSpaceDoesNotCoverTheNextLoss) {
   ExpectReportOfSecondLoss(cluster, entry, IoStatus::kNoSpace);
+}
+
+// Bug 3860.
+TEST_P(RefusedSectorTest, SnapshotCheckFollowsACopyThatWasUnreadable) {
+  const Operation& writer = CreateFile(cluster, 0, entry, 0);
+  SimulatedNode& node = cluster.GetNode(0);
+  const VolumeView view(cluster.GetLun().GetStore(), cluster.GetSuperblock());
+  const Credentials root;
+  for (const std::string name : {"first", "second", "third"}) {
+    ASSERT_OK(cluster.GetWorld().Run(
+        *node.process, Projects(*node.filesystem).CreateSnapshot(root, cluster.GetRoot(), {name})));
+    if (name == "third") {
+      const SectorNumber sector =
+          GetFirstSector(view.ReadImage(writer.inode.GetAddress().sector).value().tag.copy_block) +
+          1;
+      cluster.GetHooks().intercept_command = [sector](const LunCommand& command,
+                                                      CommandPlan& plan) {
+        plan.is_refused = command.sector == sector;
+      };
+      cluster.RecordFault(cluster.GetLeasePeriod());
+    }
+    ASSERT_EQ(cluster.Run(0, {.type = kWrite, .opener = &writer, .size = 1}).error, 0);
+    ASSERT_EQ(cluster.Run(0, {.type = kSync, .opener = &writer}).error, 0);
+  }
+  cluster.Heal();
+  ASSERT_OK(cluster.GetSnapshotChecker().VerifySnapshots());
+  for (const std::string name : {"second", "third", "first"}) {
+    ASSERT_OK(cluster.GetWorld().Run(
+        *node.process, Projects(*node.filesystem).DeleteSnapshot(root, cluster.GetRoot(), {name})));
+    cluster.GetWorld().RunFor(2 * cluster.GetLeasePeriod());
+  }
+  ASSERT_OK(cluster.GetWorld().Run(
+      *node.process, Projects(*node.filesystem).DeleteProject(root, cluster.GetRoot())));
 }
 
 TEST_P(RefusedSectorTest, SynchronousAppendWithAnUnknownOutcomeIsNotRepeated) {

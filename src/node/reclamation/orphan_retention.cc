@@ -86,10 +86,14 @@ Task<Result<std::optional<BlockPointer>>> RetentionBatch::FindRetention(
   const ProjectMembership membership = GetFormerMembership(*inode);
   const SnapshotEntry* snapshot =
       catalog->FindNewestCovering(membership, inode->birth_epoch, inode->former_epoch);
-  if (snapshot == nullptr && inode->is_copy) {
+  const SnapshotEntry* const older_snapshot =
+      snapshot == nullptr && inode->is_copy
+          ? catalog->FindNewestCovering(membership, 0, inode->birth_epoch)
+          : nullptr;
+  if (older_snapshot != nullptr) {
     CO_ASSIGN_OR_RETURN(const bool is_needed,
                         co_await LeadsToOlderCopies(GetContainingBlock(version.address.sector)));
-    snapshot = is_needed ? catalog->FindNewestCovering(membership, 0, inode->birth_epoch) : nullptr;
+    snapshot = is_needed ? older_snapshot : nullptr;
   }
   co_return snapshot != nullptr ? std::optional(snapshot->retention) : std::nullopt;
 }
@@ -110,18 +114,25 @@ Task<Result<bool>> RetentionBatch::LeadsToOlderCopies(BlockNumber block) {
   }
   CO_RETURN_IF_ERROR(source);
   CountBranch("snapshot.copy_source_read");
-  if ((*source)->tag.copy_block == block) {
-    co_return true;
+  // A copy that was unreadable when the next one was written is the first in that one's list, and
+  // the next one may have been unreadable too.
+  for (VersionTag tag = (*source)->tag; tag.copy_block != block;) {
+    if (tag.epoch <= (*copy)->death_epoch) {
+      co_return false;
+    }
+    const Result<std::optional<RecordCopy>> newer =
+        co_await ReadTaggedCopy(runner_.GetVolume(), (*copy)->source, tag);
+    if (IsDamage(newer)) {
+      co_return true;
+    }
+    CO_RETURN_IF_ERROR(newer);
+    if (!*newer || (*newer)->older_copies.empty() ||
+        (*newer)->older_copies.front().epoch >= tag.epoch) {
+      co_return false;
+    }
+    tag = (*newer)->older_copies.front();
   }
-  // A copy that was unreadable when the next one was written is the first in that one's list.
-  const Result<std::optional<RecordCopy>> newest =
-      co_await ReadTaggedCopy(runner_.GetVolume(), (*copy)->source, (*source)->tag);
-  if (IsDamage(newest)) {
-    co_return true;
-  }
-  CO_RETURN_IF_ERROR(newest);
-  co_return *newest && !(*newest)->older_copies.empty() &&
-      (*newest)->older_copies.front().copy_block == block;
+  co_return true;
 }
 
 Task<Status> RetentionBatch::Finish() {

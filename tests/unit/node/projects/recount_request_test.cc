@@ -43,14 +43,14 @@ class RecountRequestTest : public QuotaFixture {
     EXPECT_EQ(ReadUsage(path), std::pair(block_count, file_count));
     ExpectExactCounters();
   }
-  // Appends 3 blocks to `p/d/file` while `first_` cannot read the block of `sector`, and then
-  // stalls that node.
-  void AppendBesideDamageAndStall(SectorNumber sector) {
+  // Appends 3 blocks to `p/d/file` while `first_` cannot access `sectors`, and then stalls that
+  // node.
+  void AppendBesideDamageAndStall(const std::set<SectorNumber>& sectors) {
     const FileHandle handle = Run(first_.Open(root_, GetId("p/d/file"), O_WRONLY)).value();
     // The cut makes the node read the catalog and the file's ancestors again.
     TakeSnapshot("q", "s");
-    InterceptFirst([sector](const LunCommand& command, CommandPlan& plan) {
-      plan.is_refused = GetContainingBlock(command.sector) == GetContainingBlock(sector);
+    InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+      plan.is_refused = sectors.contains(command.sector);
     });
     ASSERT_OK(Run(Append(first_, handle, MakeData(3))));
     ASSERT_OK(Run(first_.Sync(handle)));
@@ -203,7 +203,7 @@ TEST_P(RecountRequestTest, IncompleteCountIsRepeated) {
 // Bug 2206.
 TEST_P(RecountRequestTest, NodeFailsAfterAWriteBelowAnUnreadableAncestor) {
   MakeTree();
-  AppendBesideDamageAndStall(GetId("p/d").GetAddress().sector);
+  AppendBesideDamageAndStall({GetId("p/d").GetAddress().sector});
   ExpectUsageAfterRecounts("p", 6, 3);
   EXPECT_EQ(ReadEpochRecord().pending_recounts, PendingRecounts());
   Heal();
@@ -213,7 +213,9 @@ TEST_P(RecountRequestTest, NodeFailsAfterAWriteBelowAnUnreadableAncestor) {
 TEST_P(RecountRequestTest, NodeFailsAfterAWriteBesideAnUnreadableCatalog) {
   MakeTree();
   TakeBranchCounts();
-  AppendBesideDamageAndStall(GetCatalogAddress(first_.GetSuperblock()).sector);
+  const Superblock& superblock = first_.GetSuperblock();
+  AppendBesideDamageAndStall(
+      {GetCatalogAddress(superblock).sector, superblock.GetBackupSector(BackupIndex::kCatalog)});
   ASSERT_GT(TakeBranchCounts()["snapshot.catalog_damaged"], 0);
   ExpectUsageAfterRecounts("p", 6, 3);
   Heal();
@@ -223,6 +225,7 @@ TEST_P(RecountRequestTest, NodeFailsAfterAWriteBesideAnUnreadableCatalog) {
 TEST_P(RecountRequestTest, NodeFailsAfterItHasRemovedATreeOnAFullVolume) {
   MakeTree();
   const EntryName entry = GetEntry("p/d");
+  ASSERT_OK(Run(second_.Unmount()));
   const OpenedFile filler = OpenAndAppend(first_, "filler", "x");
   for (size_t block_count = 256; block_count > 0; block_count /= 2) {
     while (Run(Append(first_, filler.handle, MakeData(block_count))) &&
@@ -230,6 +233,7 @@ TEST_P(RecountRequestTest, NodeFailsAfterItHasRemovedATreeOnAFullVolume) {
     }
   }
   first_.Release(filler.handle);
+  ASSERT_OK(Run(second_.Mount()));
   world_.RunFor(kLeasePeriod);
   TakeBranchCounts();
   InterruptAfterCommit(first_.RemoveTree(root_, entry));
@@ -258,7 +262,7 @@ TEST_P(RecountRequestTest, NodeFailsAfterAnIncompleteCount) {
 
 TEST_P(RecountRequestTest, PendingRequestOutlastsANodeThatAdoptsIt) {
   MakeTree();
-  AppendBesideDamageAndStall(GetId("p/d").GetAddress().sector);
+  AppendBesideDamageAndStall({GetId("p/d").GetAddress().sector});
   TakeBranchCounts();
   ASSERT_TRUE(world_.RunUntil(
       [] { return TakeBranchCounts()["quota.pending_request_adopted"] > 0; }, 10 * kLeasePeriod));

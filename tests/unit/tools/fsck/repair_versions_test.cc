@@ -279,6 +279,27 @@ TEST_P(RepairVersionsTest, UnreadableCopyStopsNoChangeAndLosesNoVersion) {
   ExpectDeletionFreesAll({"old", "third"});
 }
 
+// Bug 3861.
+TEST_P(RepairVersionsTest, TwoUnreadableCopiesLoseNoVersion) {
+  TakeSnapshot("p", "old");
+  WriteFile("p/d/file", "second");
+  TakeSnapshot("p", "second");
+  WriteFile("p/d/file", "third");
+  for (const auto& [name, next_text] : {std::pair("third", "fourth"), {"fourth", "fifth"}}) {
+    TakeSnapshot("p", name);
+    RefuseSectors({GetCopySector("p/d/file")});
+    ASSERT_OK(TryWriteFile(first_, "p/d/file", next_text));
+    Heal();
+  }
+  for (const std::string name : {"second", "third"}) {
+    ASSERT_EQ(DeleteSnapshot("p", name), 0);
+    EraseFreeBlocks();
+    EXPECT_EQ(ReadSnapshotFile("p/.snapshots/old/d/file"), "old");
+    EXPECT_EQ(ReadSnapshotFile("p/.snapshots/fourth/d/file"), "fourth");
+  }
+  ExpectDeletionFreesAll({"old", "fourth"});
+}
+
 TEST_P(RepairVersionsTest, LostCopyHidesNoOlderOne) {
   TakeSnapshot("p", "old");
   WriteFile("p/d/file", "second");

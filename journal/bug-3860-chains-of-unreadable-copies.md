@@ -14,11 +14,12 @@ A copy lists only its predecessor if that was unreadable, and readers [follow th
 
 **Test.** `RefusedSectorTest.SnapshotCheckFollowsACopyThatWasUnreadable`.
 
-## 3861: two transient errors lost a snapshot's version
+## 3861: two transient errors broke a chain
 
 **Found by** the model that traced that seed, by reading the reclaimer.
 
-**Symptom.** Two copies of one record are each unreadable while the next is written. After the deletion of the first one's snapshot, older snapshots can no longer read that record.
+**Symptom.** Two copies of one record are each unreadable while the next is written. After the deletion of the first one's snapshot, the chain no longer leads to the older copies.
+A node then finds a file only by its search of all orphans, which the test shows. By reading, a directory's times, a recount and `extract` have no such search.
 
 **Cause.** The reclaimer kept a copy that is first in the list of the newest one, but followed no longer chain.
 

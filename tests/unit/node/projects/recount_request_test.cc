@@ -236,7 +236,19 @@ TEST_P(RecountRequestTest, NodeFailsAfterItHasRemovedATreeOnAFullVolume) {
   ASSERT_OK(Run(second_.Mount()));
   world_.RunFor(kLeasePeriod);
   TakeBranchCounts();
-  InterruptAfterCommit(first_.RemoveTree(root_, entry));
+  const RecordAddress address = GetId("p/d").GetAddress();
+  const VolumeView view(lun_.GetStore(), first_.GetSuperblock());
+  bool is_removed = false;
+  InterceptFirst([&](const LunCommand& /*command*/, CommandPlan& plan) {
+    is_removed = is_removed || view.ReadRecord<Inode>(address).value().is_removed_tree;
+    plan.is_held = is_removed;
+  });
+  const auto remove_tree = [](Task<Status> task) -> Task<> {
+    std::ignore = co_await std::move(task);
+  };
+  process_.Spawn(remove_tree(first_.RemoveTree(root_, entry)));
+  world_.RunFor(3 * kLeasePeriod);
+  ASSERT_TRUE(is_removed);
   ASSERT_OK(Run(second_.Unlink(root_, MakeName("filler"))));
   ExpectUsageAfterRecounts("p", 1, 1);
   auto counts = TakeBranchCounts();

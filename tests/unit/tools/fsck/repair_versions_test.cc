@@ -1,4 +1,5 @@
 // What snapshots and quotas show after online and offline repairs.
+#include "base/coverage.h"
 #include "format/rebuild_marks.h"
 #include "node/api/backups.h"
 #include "support/repair_fixture.h"
@@ -281,6 +282,7 @@ TEST_P(RepairVersionsTest, UnreadableCopyStopsNoChangeAndLosesNoVersion) {
 
 // Bug 3861.
 TEST_P(RepairVersionsTest, TwoUnreadableCopiesLoseNoVersion) {
+  TakeBranchCounts();
   TakeSnapshot("p", "old");
   WriteFile("p/d/file", "second");
   TakeSnapshot("p", "second");
@@ -297,6 +299,8 @@ TEST_P(RepairVersionsTest, TwoUnreadableCopiesLoseNoVersion) {
     EXPECT_EQ(ReadSnapshotFile("p/.snapshots/old/d/file"), "old");
     EXPECT_EQ(ReadSnapshotFile("p/.snapshots/fourth/d/file"), "fourth");
   }
+  // That search does not serve a directory's times, a recount or `extract`.
+  EXPECT_EQ(TakeBranchCounts()["snapshot.lost_version_found"], 0);
   ExpectDeletionFreesAll({"old", "fourth"});
 }
 

@@ -35,5 +35,20 @@ Buffered writes are committed from the pool that the node already owns.
 **Tests.** `ScsiDeferredErrorTest`, and the mutants `lost_write_stops_peers` and `lost_write_outlasts_owner`. `DeferredErrorsAreCountedInStatusAndMetrics` required a publish
 to succeed after a report, and now lets the heartbeats receive the reports.
 
-**What no host can fix.** The array can report the loss after the second allocation. Peers learn of it two heartbeats later, and not at all if the node that received it ends before its next
-heartbeat, or if a tool received it.
+## Third fix: reports that no heartbeat stored
+
+| receiver | fix | test in `ScsiDeferredErrorTest` |
+| --- | --- | --- |
+| a node that unmounts | The write that frees its slot has the count. | `ReportDuringAnUnmountStopsThePeer` |
+| a node that crashes soon afterwards | The heartbeat starts within a tenth of its interval. | `ReportIsStoredBeforeTheNextRegularHeartbeat` |
+| a tool | At its end, `RunOnDevice` opens the LUN for writing, raises the count of a free slot, and fails. | `ReportToAToolStopsTheNodes`, which covers `StoreDeferredErrorCount` but not its caller |
+
+A tool on a node's host shares that node's paths, so it can receive the node's report. It then shares its registration too, and needs no key of its own. The disk server sends no sense data, so `RunOnDevice` was
+checked by hand, with a build whose device always counts one report.
+
+**Cost.** No command without a report.
+
+**What no host can fix.** The array can report the loss after the second allocation. It reports once, so a crash between the report and the next write erases the only copy.
+So does a report to the last commands of an unmount, from the write that frees the slot on.
+
+**Not done.** A tool stores nothing before it ends, if it is killed, if no slot is free, or if its host has no registration. The further threads of `fsck` have devices of their own, whose reports are only logged.

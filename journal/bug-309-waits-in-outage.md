@@ -20,6 +20,12 @@ no longer takes it.
 and one of the node's commands have both lasted `io_timeout` (`StallDetector`). Calls share commands, so any command counts: beside a stalled one, `io_timeout` also ends a
 wait for a peer. `stall_of_one_sector` was the expected failure. `RefusedFlockConversionHasOneTimeout` had relied on the bug, and now runs with a longer `io_timeout` and the same limit.
 
+**Fourth fix: a writeback with its own commit.** A review suspected that the third fix could fail a mapping's writeback. It cannot: it ends only calls without an effect, with `ETIMEDOUT`,
+and `WriteAndReply` repeats a writeback after that error. `stores_survive_stalled_commit.buffered` passes without a change. But a writeback through an `O_SYNC` handle sent a commit,
+whose timeout gives `EIO`, and that lost the file's unsynced writes (`stores_survive_stalled_commit.synchronous`). A writeback is idempotent, so it is now repeated after an unknown outcome too.
+That alone makes the case pass. Since the fix of [bug 1193](bug-1193-stores-on-full-thin-pool.md), such a writeback is buffered, so the repetition serves only staged writes on a fragmented volume, which no test combines with a stall.
+By reading, no other timeout loses data: a commit of buffered writes keeps them (`MayRepeatCommit`), and a withdrawn `write` was never acknowledged.
+
 **Open.** A page fault still waits for the LUN without limit, because a timeout would raise SIGBUS.
 
 **Test.** `tests/regression/bug_309_waits_in_outage.py`. Five cases block on 9daeea5, and two fail without the second fixes.

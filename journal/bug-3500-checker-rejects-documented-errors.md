@@ -21,7 +21,6 @@ it is unknown whether one of these bugs was that violation. `run_history.py` now
 former checker, and reject each history that lacks one of the conditions. `test_eio_of_a_rename_needs_a_fault_of_the_node_that_created_its_file` does the same for 3502.
 The recorded histories now pass.
 
-**Open in the product (3502),** from reading the code. `FlushFile` releases a write lock only after a write, a truncation, an `fallocate` or a page read. So a file that is closed empty keeps the lock of its
-creation for about 2 s, and a takeover marks it although its `close` has returned. A release in `close` would make that call wait for a commit. The known issues list the case. Its expected failure is `tests/regression/bug_3502_empty_file_is_marked.py`.
+**The false mark** is [fixed](bug-3502-empty-file-is-marked.md), and the rule for it now requires a fault before the `close` has returned.
 
 **No wrong answer showed.** Neither did a further violation, in about 100 runs with ten times as many changes, and 45 with random pauses of up to 0.8 s of any process.

@@ -24,4 +24,7 @@ write protection (bug 1505). The buffer now stays without a handle too.
 **Test.** `bug_710_writes_on_full_thin_pool.py`, of which four cases fail on 653f0d1. Two unit tests required the loss and
 were replaced. Three cases of `RefusedSectorTest` now cause their loss with a medium error.
 
+**Why a stop still loses them.** The node's memory and the LUN are the only storage, and the LUN refuses the blocks. To refuse the `write` in time, the node would have to store each write before it returns,
+which it does once it has seen a refusal. Blocks that it wrote in advance would prove nothing, since an array can need new space for an overwrite. The writes were never synced, and the file is marked.
+
 **Cost.** While the writes wait, peers' calls on that file time out (bug 1072).

@@ -279,7 +279,7 @@ It built and ran nothing.
 
 | change | what could pass | what restores it |
 | --- | --- | --- |
-| The checker's rule for bug 3502 | A false mark. `corner-cases.md` allows the mark only for a file that was created in the 2 s before the failure. The rule accepts a fault of the creator at any time until the rename. The other workloads' renames need no fault at all. | Times in the history, and a bound between the create and the fault. |
+| The checker's rule for bug 3502 | A false mark. `corner-cases.md` allows the mark only for a file that was created in the 2 s before the failure. The rule accepts a fault of the creator at any time until the rename. The other workloads' renames need no fault at all. | Restored for that rule: the fault must overlap the creator's `open` and `close`. |
 | `CountThatRetainsNothingEndsAtTheReserve` replaces `CountReleasesItsSnapshotOnceUsersHaveNoSpace` (bug 3643) | The old test was wrong: it cancelled a count that retained nothing. But the mutant now removes the opposite rule. Only case 3643 shows the release, and not if the count's snapshot takes 3 s. Nothing shows that a released count starts again. | A test in virtual time that deletes 1 MiB during a count and keeps the former assertions, with a mutant. |
 | `2201` has a heartbeat interval of 3 s instead of 30 s | The old code, if a heartbeat falls between the two writes. Accepted: `WritersOnTwoNodesLeaveTheReserve` and its mutant are deterministic, and the case's limit is unchanged. | |
 | `AppendTakesFourRoundTrips` allows 5.5 round trips and 5 commands of the follower | The 5.5 is the recorded cost of bug 3301 (5.2). The commands are counted for records of 100 bytes, and no figure is recorded for them after that fix (3.6 before). | That figure, or the limit of 4. |

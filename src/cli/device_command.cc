@@ -5,6 +5,7 @@
 
 #include "base/leaving_node.h"
 #include "device/open_device.h"
+#include "tools/admin/deferred_errors.h"
 #include "tools/admin/mount_list.h"
 
 namespace diskbound {
@@ -32,6 +33,25 @@ std::string ResolveDeviceLocation(const std::string& location) {
     device = FindMountedDevice(std::filesystem::canonical(location, error));
   }
   return device.value_or(location);
+}
+
+// The array reports a lost write to only one command, which may be a tool's instead of a node's.
+// Returns the tool's error, which includes that of `action_status`.
+Status ReportLostWrites(const DeviceOptions& options, uint32_t error_count,
+                        const Status& action_status) {
+  EventLoop loop;
+  const Result<std::unique_ptr<BlockDevice>> device = loop.Run(OpenDevice(loop, options));
+  const Status store_status = device
+                                  ? loop.Run(StoreDeferredErrorCount(loop, **device, error_count))
+                                  : tl::unexpected(device.error());
+  loop.DestroyTasks();
+  return MakeError(
+      EIO,
+      "{}the array has reported {} lost writes, and {}; unmount all nodes, and run `diskbound fsck "
+      "--repair --verify-data`",
+      action_status ? "" : action_status.error().ToString() + "; ", error_count,
+      store_status ? "the nodes now refuse changes"
+                   : "the nodes could not be notified: " + store_status.error().ToString());
 }
 
 }  // namespace
@@ -79,6 +99,11 @@ Status RunOnDevice(const DeviceArguments& arguments, DeviceAccess access,
   })));
   Status status = loop.Run(action(loop, *device));
   loop.DestroyTasks();
+  if (const uint32_t error_count = device->GetDeferredErrorCount(); error_count > 0) {
+    device.reset();
+    return ReportLostWrites({.location = options.location, .initiator_name = arguments.writer_name},
+                            error_count, status);
+  }
   return status;
 }
 

@@ -130,9 +130,9 @@ def list_lock_intervals(operations):
 
 
 def may_rename_marked_file(call, operations, faults):
-    """Whether `call` renames a file of the `settled` workload whose creator has had a fault.
+    """Whether `call` renames a file of the `settled` workload whose creator had a fault before its close.
 
-    A file from open(2) starts with its write lock, so a takeover can give it the mark of lost writes.
+    A file from open(2) has its write lock until close(2), so a takeover can mark it (bug 230).
     """
     if (call.function, call.arguments) != ("change_presence", (False, "rename")):
         return False
@@ -152,7 +152,7 @@ def may_rename_marked_file(call, operations, faults):
         and create.start < call.end
         and not any(create.end < removal.start for removal in removals)
         and fault.key in (None, create.node_index)
-        and are_concurrent(fault, dataclasses.replace(create, end=call.end))
+        and are_concurrent(fault, create)
         for create in changes
         for fault in faults
     )

@@ -437,7 +437,7 @@ class CheckerTest(unittest.TestCase):
                 result,
             )
 
-        def is_explained(*calls, method="rename", victim="1", fault_start=13):
+        def is_explained(*calls, method="rename", victim="1", fault_start=11):
             fault = Operation(
                 "", "faults", victim, "restart_node", (2,), fault_start, fault_start + 2
             )
@@ -449,6 +449,7 @@ class CheckerTest(unittest.TestCase):
         self.assertFalse(is_explained(create, method="link"))
         self.assertFalse(is_explained(create, victim="3"))
         self.assertFalse(is_explained(create, fault_start=5))
+        self.assertFalse(is_explained(create, fault_start=13))
         self.assertFalse(is_explained(create, build_change("3/a", (False, "link"), 20)))
         for fields in (
             {"result": "EEXIST"},

@@ -193,10 +193,12 @@ class PeerWaitTest(WaitTestCase):
         call_with_retries(mapping.flush)
         self.assertEqual((writer / "file").read_bytes(), b"new unsynced")
 
-    def sync_stores_during_outage(self, flags, sync_mapping):
+    def sync_stores_during_outage(self, sync_mapping):
         peer, local = self.start_nodes(lease_period=2, options=["-o", "io_timeout=1s"])
         write_file(local / "file", b"old ")
-        descriptor = self.stack.enter_context(open_descriptor(local / "file", flags))
+        descriptor = self.stack.enter_context(
+            open_descriptor(local / "file", os.O_RDWR)
+        )
         mapping = self.stack.enter_context(mmap.mmap(descriptor, 4))
         self.assertEqual(mapping[:], b"old ")
         self.cluster.run_fault_command(None, "--stall", "--duration", "6s")
@@ -206,14 +208,18 @@ class PeerWaitTest(WaitTestCase):
 
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6 and root")
     def test_repeated_msync_keeps_stores(self):
-        self.sync_stores_during_outage(
-            os.O_RDWR, lambda mapping: call_with_retries(mapping.flush)
-        )
+        self.sync_stores_during_outage(lambda mapping: call_with_retries(mapping.flush))
 
     @unittest.skipUnless(HAS_SHARED_MAPPINGS, "MAP_SHARED needs Linux 6.6 and root")
     def test_page_writeback_outlasts_every_timeout(self):
-        # Without O_SYNC the node buffers the page, and only the fsync waits for the LUN.
-        self.sync_stores_during_outage(os.O_RDWR | os.O_SYNC, mmap.mmap.flush)
+        def sync_behind_stalled_commit(mapping):
+            # The node buffers the page. The fsync times out, and its commit keeps the file's mutex.
+            mapping[:] = b"next"
+            self.assertEqual(get_error_name(mapping.flush), "ETIMEDOUT")
+            mapping[:] = b"new "
+            mapping.flush()
+
+        self.sync_stores_during_outage(sync_behind_stalled_commit)
 
     def test_creation_waits_for_space_without_blocking_the_directory(self):
         _, local = self.start_nodes(

@@ -16,16 +16,17 @@ CHUNK_SIZE = 128 << 10
 MAX_NODE_CHUNK_COUNT = 768
 
 
-def expect_stores_survive(cluster, chunk_count, *fault_arguments):
+def expect_stores_survive(cluster, chunk_count, *fault_arguments, flags=0):
     node, peer = cluster.start_nodes("node", "peer", lease_seconds=20)
     file_size = chunk_count * CHUNK_SIZE
     write_file(f"{node}/file", b"")
     os.truncate(f"{node}/file", file_size)
-    descriptor = os.open(f"{node}/file", os.O_RDWR)
+    descriptor = os.open(f"{node}/file", os.O_RDWR | flags)
+    appender = os.open(f"{node}/file", os.O_WRONLY)
     mapping = mmap.mmap(descriptor, file_size)
     assert mapping[0] == 0
     cluster.inject_fault("--no-space", "--kind", "write", *fault_arguments)
-    os.pwrite(descriptor, b"append", file_size)
+    os.pwrite(appender, b"append", file_size)
     expected = bytearray(file_size) + b"append"
     for value, first_offset in enumerate((0, 2 * mmap.PAGESIZE, 1), start=1):
         for offset in range(first_offset, file_size, CHUNK_SIZE):
@@ -41,6 +42,11 @@ def expect_stores_survive(cluster, chunk_count, *fault_arguments):
 @register_case("all_chunks_refused", "some_chunks_written")
 def check_stores_survive(cluster, variant):
     expect_stores_survive(cluster, 8, "--skip", 4 if variant == "some_chunks_written" else 0)
+
+
+@register_case()
+def check_stores_survive_with_synchronous_descriptor(cluster):
+    expect_stores_survive(cluster, 8, flags=os.O_SYNC)
 
 
 @register_case(wrong_result="msync without space: 'EIO',")

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import time
@@ -10,13 +11,14 @@ from harness import (
     BackgroundCall,
     expect_equal,
     expect_true,
+    read_file,
     register_case,
     wait_until,
     write_file,
 )
-from lun_file import get_inode_sector
-from mapped_stores import map_new_file
-from system_calls import MIB
+from lun_file import LunFile, get_inode_sector
+from mapped_stores import map_new_file, store_and_sync
+from system_calls import MIB, Mapping
 
 
 def start_node_with_timeout(cluster):
@@ -110,3 +112,27 @@ def check_stall_of_one_sector(cluster):
     outcome = BackgroundCall(os.stat, f"{node}/file").receive_outcome(10)
     cluster.clear_faults()
     expect_equal(outcome, "ETIMEDOUT", "stat")
+
+
+@register_case("buffered", "synchronous")
+def check_stores_survive_stalled_commit(cluster, variant):
+    """A writeback must outlast io_timeout, both behind another commit and with O_SYNC."""
+    lun = LunFile(cluster)
+    node = cluster.mount_node("node", mount_options="io_timeout=1s")
+    write_file(f"{node}/file", bytes(2 * mmap.PAGESIZE))
+    descriptor = os.open(f"{node}/file", os.O_RDWR | (os.O_SYNC if variant == "synchronous" else 0))
+    mapping = Mapping(descriptor, mmap.PAGESIZE)
+    store_and_sync(mapping, b"old")
+    cluster.inject_fault("--kind", "caw", "--sectors", lun.find_first_journal(), "--stall")
+    if variant == "buffered":
+        os.pwrite(descriptor, b"x" * mmap.PAGESIZE, mmap.PAGESIZE)
+        # The background commit starts when the write is 2 s old, and holds the file's mutex.
+        time.sleep(3)
+    mapping.store_bytes(0, b"new")
+    sync_call = BackgroundCall(mapping.sync_pages)
+    time.sleep(4)
+    cluster.clear_faults()
+    sync_call.receive_outcome()
+    call = BackgroundCall(mapping.sync_pages)
+    expect_equal(call.receive_outcome(), "ok", "msync after the stall")
+    expect_equal(read_file(f"{cluster.mount_node('peer')}/file")[:3], b"new", "the stores")

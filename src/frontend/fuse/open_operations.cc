@@ -1,9 +1,13 @@
 // FUSE operations that open and close regular files.
 #include <fcntl.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "frontend/callers/hidden_callers.h"
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/replies.h"
+#include "frontend/linux/process_descriptors.h"
 
 namespace diskbound {
 namespace {
@@ -25,6 +29,7 @@ Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_
     auto opener = co_await holders.InspectOpener(request.GetThreadId(), file.flags);
     CO_ASSIGN_OR_RETURN(const OpenedFile created,
                         co_await request.GetMount().kernel_cache.RunCreate(create));
+    request.GetMount().unused_created_handles.Insert(created.handle, true);
     ReplyWithCreatedFile(request, created, file.flags);
     holders.SetOpenerState(created.attributes.id, created.handle, std::move(opener));
     co_return Status();
@@ -77,6 +82,28 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   co_return Status();
 }
 
+// Whether the caller closes the new `handle` after duplicating it, as a shell does for `>FILE`.
+// The close of the duplicate then releases the write lock, which the first write would only have to
+// take again.
+Task<bool> IsRedirectionClose(Request& request, InodeId inode, FileHandle handle) {
+  constexpr int kMaxRedirectedDescriptor = 9;
+  constexpr Duration kInspectionTimeout = std::chrono::milliseconds(100);
+  MountState& mount = request.GetMount();
+  if (mount.unused_created_handles.Find(handle) == nullptr) {
+    co_return false;
+  }
+  mount.unused_created_handles.Erase(handle);
+  const auto has_duplicate = [thread_id = request.GetThreadId(), device = mount.holders.GetDevice(),
+                              inode_number = inode.block.GetValue()] {
+    return std::ranges::any_of(std::views::iota(1, kMaxRedirectedDescriptor + 1), [&](int number) {
+      return ReadDescriptor(thread_id, number, device, {inode_number})
+          .value_or(std::nullopt)
+          .has_value();
+    });
+  };
+  co_return (co_await mount.workers.RunFunction(has_duplicate, kInspectionTimeout)).value_or(false);
+}
+
 Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   if (file.fh == 0) {
     co_return Status();
@@ -86,7 +113,11 @@ Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   request.GetMount().flush_numbers.Insert(file.fh, ++request.GetMount().flush_count);
   HandleHolders& holders = request.GetMount().holders;
   holders.RecordFormerUser({inode, file.fh}, request.GetThreadId());
-  const Status status = co_await request.GetFilesystem().Flush(file.fh);
+  Status status;
+  if (!co_await IsRedirectionClose(request, inode, file.fh) ||
+      request.GetFilesystem().HasFailed(file.fh)) {
+    status = co_await request.GetFilesystem().Flush(file.fh);
+  }
   holders.RecordClose(inode, file.fh, request.GetThreadId());
   co_await holders.RecordMappings(HandleHolders::HandleKey(inode, file.fh), request.GetThreadId());
   if (HasErrorKind(status, ErrorKind::kDataLoss)) {

@@ -14,12 +14,15 @@ Task<Status> WriteAndReply(Request& request, InodeId id, KernelWrite write,
     const std::optional<uint64_t> offset =
         write.kind == KernelWrite::Kind::kAppend ? std::nullopt : std::optional(write.range.begin);
     Status status;
-    // The kernel has already marked a page clean, so its writeback never times out.
+    // The kernel has already marked a page clean, so its writeback never times out. It is
+    // idempotent, so it is also repeated after a commit without an answer.
     do {
       status = co_await request.GetFilesystem().Write(request.GetCaller(), write.handle, offset,
                                                       data, options);
-    } while (write.kind == KernelWrite::Kind::kWriteback && HasErrorCode(status, ETIMEDOUT) &&
-             !request.IsAbandoned());
+    } while (
+        write.kind == KernelWrite::Kind::kWriteback &&
+        (HasErrorCode(status, ETIMEDOUT) || HasErrorKind(status, ErrorKind::kUnknownOutcome)) &&
+        !request.IsAbandoned());
     if (status && (write.kind == KernelWrite::Kind::kAppend ||
                    (write.kind == KernelWrite::Kind::kPossibleAppend &&
                     request.GetMount().write_positions.MayHaveAppender(write.handle)))) {
@@ -41,6 +44,7 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
   MountState& mount = request.GetMount();
+  mount.unused_created_handles.Erase(file.fh);
   if (file.writepage) {
     // The kernel writes a mapping's pages back on behalf of no process.
     request.AttributeToMappers(request.GetKernelInode(node_id));

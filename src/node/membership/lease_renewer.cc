@@ -108,8 +108,13 @@ Task<> LeaseRenewer::SleepUntilDue(const HeartbeatSeries& series) {
   const Duration step =
       volume_.GetSuperblock().GetHeartbeatInterval() / SpacePressure::kHeartbeatRateFactor;
   size_t step_count = 0;
+  // Until the slot has the report of a lost write, peers can allocate a block twice.
+  const auto has_unstored_report = [&] {
+    return slot_.value.deferred_error_count == 0 && volume_.GetDevice().GetDeferredErrorCount() > 0;
+  };
   while (co_await channel_.Sleep(std::min(step, series.due_time - runtime.Now())) &&
-         runtime.Now() < series.due_time && !pressure_.IsHeartbeatDue(++step_count)) {
+         runtime.Now() < series.due_time && !pressure_.IsHeartbeatDue(++step_count) &&
+         !has_unstored_report()) {
   }
 }
 

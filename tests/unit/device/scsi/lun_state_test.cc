@@ -1,5 +1,6 @@
 // Answers that describe the LUN, or an earlier command, rather than the sectors of their command.
 #include "device/command_parts.h"
+#include "tools/admin/deferred_errors.h"
 #include "tools/admin/metrics.h"
 #include "tools/admin/status_format.h"
 #include "tools/fsck/repair.h"
@@ -229,12 +230,16 @@ TEST_F(ScsiFilesystemTest, EachWriteOfASyncIsRepeatedAfterADeferredError) {
 // Bug 1509. The lost write may have been a bitmap's, whose blocks would then be allocated again.
 class ScsiDeferredErrorTest : public ScsiFilesystemTest {
  protected:
-  void ReportLostWrite() {
+  // The next transfer of `node_` receives the report.
+  void QueueReport() {
     node_.initiator.host.paths[0].intercept = [this](const Request& request) {
       return IsTransfer(request) && !std::exchange(is_reported_, true)
                  ? std::optional(Response{.status = 0x02, .sense = {0x73, 0x3, 0x0C, 0}})
                  : std::nullopt;
     };
+  }
+  void ReportLostWrite() {
+    QueueReport();
     world.RunFor(3s);
     ASSERT_TRUE(is_reported_);
   }
@@ -265,6 +270,35 @@ TEST_F(ScsiDeferredErrorTest, AllNodesRefuseChangesUntilARepair) {
               testing::ElementsAre(testing::Field(&Problem::type, ProblemType::kLostWrite)));
   ScsiNode& repaired = MountNode(1);
   EXPECT_THAT(repaired.initiator.Run(repaired.PublishFile("new")), Succeeds());
+}
+
+TEST_F(ScsiDeferredErrorTest, ReportDuringAnUnmountStopsThePeer) {
+  QueueReport();
+  ASSERT_THAT(node_.initiator.Run(node_.filesystem.Unmount()), Succeeds());
+  ASSERT_TRUE(is_reported_);
+  world.RunFor(3s);
+  EXPECT_THAT(peer_.initiator.Run(peer_.PublishFile("new")), FailsWithCode(EROFS));
+}
+
+TEST_F(ScsiDeferredErrorTest, ReportIsStoredBeforeTheNextRegularHeartbeat) {
+  const Duration interval = node_.filesystem.GetSuperblock().GetHeartbeatInterval();
+  world.RunFor(interval / 4);
+  QueueReport();
+  std::ignore = node_.initiator.Run(node_.PublishFile("old"));
+  ASSERT_TRUE(is_reported_);
+  world.RunFor(interval / 4);
+  node_.initiator.process.Crash();
+  world.RunFor(3s);
+  EXPECT_THAT(peer_.initiator.Run(peer_.PublishFile("new")), FailsWithCode(EROFS));
+}
+
+TEST_F(ScsiDeferredErrorTest, ReportToAToolStopsTheNodes) {
+  // A tool on the host of `node_` shares its registration.
+  Initiator& host = node_.initiator;
+  ASSERT_THAT(host.Run(StoreDeferredErrorCount(host.process, host.device, 1)), Succeeds());
+  world.RunFor(3s);
+  EXPECT_THAT(node_.initiator.Run(node_.PublishFile("new")), FailsWithCode(EROFS));
+  EXPECT_THAT(peer_.initiator.Run(peer_.PublishFile("new")), FailsWithCode(EROFS));
 }
 
 TEST_F(ScsiDeferredErrorTest, OpenFileGetsNoBlockFromTheBitmaps) {

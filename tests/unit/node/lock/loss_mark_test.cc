@@ -212,6 +212,18 @@ TEST_P(LossMarkTest, UnacknowledgedSynchronousWriteThatIsRevokedBeforeItsTimeout
   ExpectNoLossOfRunningWrite(kLeasePeriod * 7 / 8);
 }
 
+// Bug 3502.
+TEST_P(LossMarkTest, FileThatWasClosedEmptyIsNotMarked) {
+  Heal();
+  const FileHandle handle = Run(first_.Create(root_, MakeName("empty"), 0644, O_WRONLY))->handle;
+  ASSERT_EQ(RunForErrno(first_.Flush(handle)), 0);
+  StallFirst();
+  WaitForTakeover();
+  EXPECT_EQ(RunForErrno(second_.Rename(root_, MakeName("empty"), MakeName("published"),
+                                       RenameMode::kReplace)),
+            0);
+}
+
 TEST_P(LossMarkTest, CleanLockOfOneIncarnationDoesNotHideTheLossOfAnother) {
   Heal();
   OpenAndOverwrite(first_, O_RDWR | O_SYNC);

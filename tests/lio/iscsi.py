@@ -1,5 +1,6 @@
 """The Linux LIO target in one guest, and open-iscsi initiators in others."""
 
+import re
 from collections.abc import Iterable
 
 from guests import FABRICS, Guest, wait_until
@@ -79,6 +80,17 @@ class LioTarget:
         self.guest.run_command(
             f"dmsetup {'suspend --nolockfs' if is_stalled else 'resume'} --noudevsync backing"
         )
+
+    def start_abort_log(self) -> None:
+        """Clears the kernel's log, and makes LIO log each command that it aborts."""
+        self.guest.run_command("""
+            echo 'func target_handle_abort +p' >/proc/dynamic_debug/control
+            dmesg -c >/dev/null""")
+
+    def list_aborted_opcodes(self) -> list[int]:
+        """Returns the opcodes that LIO has answered with TASK ABORTED since start_abort_log()."""
+        log = self.guest.run_command("dmesg")
+        return [int(code, 16) for code in re.findall(r"TASK_ABORTED status for CDB: (\w+)", log)]
 
     def admit_initiator(self, initiator: Guest) -> None:
         for portal_group in self._portal_groups:

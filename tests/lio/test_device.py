@@ -12,6 +12,7 @@ from lio_fixture import PLACEHOLDER_KEY, SHARED_LUN_SIZE, LioFixture
 KERNEL_BACKSTORE_FAILURE = {"device type": "failed"}
 LARGE_LUN_SIZE = 400 * 10**12
 MEBIBYTE = 1 << 20
+PERSISTENT_RESERVE_OUT = 0x5F
 
 
 class DeviceShell:
@@ -272,9 +273,22 @@ class DeviceTest(LioFixture):
             sg_persist --out --clear --param-rk=1 {disk}""")
         self.assertEqual(self.list_keys(), [])
 
-    def start_preemption_of_stalled_write(self) -> list[DeviceShell]:
-        """Returns the shells of the victim, the winner and a third host."""
-        victim, winner, third_host = self.open_shells()
+    def open_shells_with_holder(self, holder_key: int) -> list[DeviceShell]:
+        """Like open_shells. The host with `holder_key` holds the reservation."""
+        disk = self.find_disk(0)
+        self.nodes[0].run_command(f"""
+            # Earlier preemptions and resets have left unit attentions.
+            for attempt in 1 2 3 4; do sg_persist --in --read-keys {disk} && break; done
+            sg_persist --out --register-ignore --param-sark=1 {disk}
+            sg_persist --out --clear --param-rk=1 {disk}""")
+        shells = [self.open_shell(node) for node in self.nodes]
+        for key in sorted((1, 2, 3), key=lambda key: key != holder_key):
+            self.assertEqual(shells[key - 1].run_request(f"register {key}"), "ok")
+        return shells
+
+    def start_preemption_of_stalled_write(self, holder_key: int = 1) -> list[DeviceShell]:
+        """Returns the shells of the victim, whose key is 1, the winner and a third host."""
+        victim, winner, third_host = self.open_shells_with_holder(holder_key)
         self.stall_backing_store()
         victim.send_request("write 24 1")
         wait_until(
@@ -299,7 +313,16 @@ class DeviceTest(LioFixture):
         self.assertEqual(victim.wait_for_reply(), "unknown")
         self.assertEqual(winner.run_request("read 24"), "2")
 
+    def test_open_bug_preemption_skips_a_write_of_a_host_without_the_reservation(self) -> None:
+        """An expected failure of bug 3910: the preemption must not succeed during the stall."""
+        victim, winner, _ = self.start_preemption_of_stalled_write(holder_key=3)
+        self.assertEqual(winner.wait_for_reply(), "ok", "bug 3910 no longer reproduces")
+        self.target.set_backing_store_stalled(is_stalled=False)
+        victim.wait_for_reply()
+        self.assertEqual(winner.run_request("read 24"), "1")
+
     def test_reset_waits_for_a_preempted_write_inside_the_target(self) -> None:
+        self.target.start_abort_log()
         victim, winner, third_host = self.start_preemption_of_stalled_write()
         third_host.send_request("reset")
         time.sleep(1)
@@ -308,14 +331,14 @@ class DeviceTest(LioFixture):
         self.target.set_backing_store_stalled(is_stalled=False)
         self.assertEqual(third_host.wait_for_reply(), "ok")
         self.assertEqual(third_host.run_request("write 24 3"), "ok")
-        # The reset aborts every running command, so it races with the preemption's answer.
         preemption_reply = winner.wait_for_reply()
-        self.assertIn(preemption_reply, ("ok", "ETIMEDOUT"))
+        # LIO runs the reset directly after the preemption's aborts, so it can abort that command.
+        is_aborted = PERSISTENT_RESERVE_OUT in self.target.list_aborted_opcodes()
+        self.assertEqual(preemption_reply, "ETIMEDOUT" if is_aborted else "ok")
         self.assertEqual(victim.wait_for_reply(), "unknown")
         self.assertEqual(third_host.run_request("read 24"), "3")
-        if preemption_reply == "ok":
-            self.assertEqual(winner.run_request("write 24 4"), "ok")
-            self.assertEqual(winner.run_request("read 24"), "4")
+        self.assertEqual(winner.run_request("write 24 4"), "ok")
+        self.assertEqual(winner.run_request("read 24"), "4")
 
     def test_timed_out_write_is_unknown_and_blocks_drain(self) -> None:
         shell = self.open_shell(self.nodes[0], 1, timeout="3s")

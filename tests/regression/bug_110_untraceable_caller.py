@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from framework import CaseSkipped
 from harness import (
     expect_equal,
     get_outcome,
@@ -14,7 +15,7 @@ from harness import (
 )
 from lock_calls import open_locked_file
 from system_calls import UNPRIVILEGED_ID
-from transfer_calls import NO_PTRACE_PREFIX
+from transfer_calls import NO_PTRACE_PREFIX, retry_after_eintr, start_node_and_peer
 from unprivileged_mounts import mount_restricted_node
 
 
@@ -66,3 +67,18 @@ def check_untraceable_holder_is_refused_after_restart(cluster):
     time.sleep(1)
     os.write(request, b"x")
     expect_equal(os.read(reply, 16), b"EIO", "the holder's mkdir")
+
+
+@register_case(wrong_result="the contents: b'oldern',")
+def check_write_with_noappend_flag(cluster):
+    rwf_noappend = 0x20
+    node, peer = start_node_and_peer(cluster, "" if cluster.is_control else "untraceable_caller")
+    write_file(f"{peer}/log", b"old")
+    descriptor = os.open(f"{node}/log", os.O_WRONLY | os.O_APPEND)
+    # The kernel has had the size 3, so the request equals that of an append.
+    write_file(f"{peer}/log", b"er", "ab")
+    outcome = get_outcome(retry_after_eintr, os.pwritev, descriptor, [b"n"], 3, rwf_noappend)
+    if outcome == "ENOTSUP":
+        raise CaseSkipped("RWF_NOAPPEND needs Linux 6.9")
+    os.close(descriptor)
+    expect_equal(read_file(f"{peer}/log"), b"oldnr", "the contents")

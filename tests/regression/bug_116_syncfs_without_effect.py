@@ -90,3 +90,11 @@ def check_shared_mapping_is_refused(cluster, variant):
     descriptor = client.run_call(os.open, path, os.O_RDWR)
     expect_equal(client.get_outcome(load_mapping, descriptor, mmap.MAP_SHARED), "ENODEV", "shared")
     expect_equal(client.get_outcome(load_mapping, descriptor, mmap.MAP_PRIVATE), b"data", "private")
+
+
+@register_case(wrong_result=r"the contents after the crash: b'(first |\.{6})',", is_intermittent=True)
+def check_store_without_loop_device(cluster):
+    (peer,) = cluster.start_nodes("peer", lease_seconds=10)
+    writer = mount_restricted_node(cluster, "writer", "loop_device", "allow_unsupported_host")
+    cluster.inject_fault("--initiator", "writer", "--latency", "50ms")
+    expect_durable_after_sync(cluster, peer, f"{writer}/file", "store", call_syncfs)

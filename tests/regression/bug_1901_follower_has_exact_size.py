@@ -19,9 +19,10 @@ def query_cached_descriptor_size(descriptor):
     return struct.unpack_from("Q", status, 40)[0]
 
 
-@register_case("fionread", "statx")
-def check_size_after_unsynced_appends(cluster, variant):
-    writer, reader = cluster.start_nodes("writer", "reader", lease_seconds=20)
+def expect_exact_sizes(cluster, variant, mount_options=""):
+    writer, reader = cluster.start_nodes(
+        "writer", "reader", mount_options=mount_options, lease_seconds=20
+    )
     write_file(f"{writer}/file", b"")
     source = os.open(f"{reader}/file", os.O_RDONLY)
     target = os.open(f"{writer}/file", os.O_WRONLY | os.O_APPEND)
@@ -29,3 +30,14 @@ def check_size_after_unsynced_appends(cluster, variant):
     for _ in range(3):
         size = append_records(target)
         expect_equal(query_size(source), size, "the size")
+
+
+@register_case("fionread", "statx")
+def check_size_after_unsynced_appends(cluster, variant):
+    expect_exact_sizes(cluster, variant)
+
+
+# The follower suspends its size in the background, and resumes it after a few seconds.
+@register_case("fionread", "statx", wrong_result=r"the size: -?\d+,", is_intermittent=True)
+def check_size_with_suspension(cluster, variant):
+    expect_exact_sizes(cluster, variant, "" if cluster.is_control else "size_suspension=on")

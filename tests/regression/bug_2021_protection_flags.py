@@ -1,5 +1,6 @@
 """chattr +i and +a protect a file on every node, also from descriptors that are already open."""
 
+import errno
 import fcntl
 import os
 
@@ -14,7 +15,8 @@ from harness import (
     set_user,
     write_file,
 )
-from system_calls import PAGE_SIZE, Mapping
+from i386_programs import build_i386_program
+from system_calls import PAGE_SIZE, Mapping, libc, raise_on_failure
 
 
 def start_with_file(cluster, variant, data):
@@ -168,3 +170,22 @@ def check_load_through_writable_descriptor(cluster):
     mapping = client.run_call(Mapping, client.run_call(os.open, path, os.O_RDWR))
     update_flags(path, IMMUTABLE_FLAG)
     expect_equal(client.get_outcome(mapping.load_bytes, 0, 1), b"a", "the load")
+
+
+@register_case(wrong_result="the result of access: 'ok',")
+def check_access_without_lookup(cluster):
+    path, _ = start_with_file(cluster, "local", b"")
+    update_flags(path, IMMUTABLE_FLAG)
+    path = path if cluster.is_control else f"/proc/self/fd/{os.open(path, os.O_RDONLY)}"
+    outcome = get_outcome(lambda: raise_on_failure(libc.access(os.fsencode(path), os.W_OK)) or None)
+    expect_equal(outcome, "EPERM", "the result of access")
+
+
+@register_case(wrong_result="the errno of access: 0,")
+def check_access_of_32_bit_program(cluster):
+    i386_access = 33
+    path, _ = start_with_file(cluster, "local", b"")
+    update_flags(path, IMMUTABLE_FLAG)
+    body = f'return -InvokeSystemCall({i386_access}, (long)"{path}", {os.W_OK}, 0);'
+    result = cluster.run_command(build_i386_program(cluster, body))
+    expect_equal(result.returncode, errno.EPERM, "the errno of access")

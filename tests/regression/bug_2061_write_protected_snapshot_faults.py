@@ -6,6 +6,7 @@ import signal
 
 from harness import (
     expect_equal,
+    expect_true,
     get_outcome,
     read_file,
     register_case,
@@ -112,3 +113,18 @@ def check_refused_unmap_is_no_damage(cluster):
     cluster.stop_node("node")
     log_lines = cluster.read_log("node").splitlines()
     expect_equal([line for line in log_lines if "damage" in line], [], "the logged damage")
+
+
+# The reader's periodic check can precede the load.
+@register_case(wrong_result="the load gives b'old'", is_intermittent=True)
+def check_load_returns_no_old_contents(cluster):
+    (root,) = cluster.start_nodes("writer", lease_seconds=20)
+    write_file(f"{root}/file", b"old")
+    cluster.stop_node("writer")
+    client = cluster.start_client()
+    client.run_call(map_file, f"{mount_protected_lun(cluster)}/file")
+    assert client.run_call(load_mapped_bytes) == b"old"
+    cluster.inject_fault("--initiator", "reader", "--sectors", "8", "--latency", "2s")
+    write_file(f"{cluster.mount_node('writer')}/file", b"new", "r+b")
+    outcome = client.get_outcome(load_mapped_bytes)
+    expect_true(outcome in (b"new", "SIGBUS"), f"the load gives {outcome}")

@@ -64,3 +64,13 @@ def check_syncfs_beside_unnamed_file(cluster):
     os.open(root, os.O_TMPFILE | os.O_RDWR)
     revoke_locks(cluster, "node")
     expect_equal(get_outcome(call_syncfs, os.open(root, os.O_RDONLY)), "ok", "syncfs")
+
+
+# The node releases the write lock in the background, which can precede the signal.
+@register_case("O_SYNC", "O_CREAT", wrong_result="rename: 'EIO',", is_intermittent=True)
+def check_file_that_is_still_open(cluster, variant):
+    (root,) = cluster.start_nodes("node", lease_seconds=20)
+    descriptor = os.open(f"{root}/file", os.O_WRONLY | os.O_CREAT | getattr(os, variant))
+    if variant == "O_SYNC":
+        os.write(descriptor, b"new")
+    expect_no_mark_after_crash(cluster)

@@ -1,4 +1,6 @@
 // How the back end makes commands durable on each kind of write cache.
+#include <gtest/gtest-spi.h>
+
 #include "unit/device/scsi/scsi_fixture.h"
 
 namespace diskbound::scsi {
@@ -110,6 +112,22 @@ TEST_F(ScsiDurabilityTest, WriteIsUnknownIfTheArrayResetsBeforeItsCacheIsChecked
     EXPECT_EQ(node.Write(SectorNumber(1), 1), IoStatus::kUnknown);
     ASSERT_EQ(GetValue(SectorNumber(1)), 0);
   }
+}
+
+// Bug 706: no command shows that the cache was enabled.
+TEST_F(ScsiDurabilityTest, OpenBugWriteIsLostIfTheCacheIsEnabledOnlyBetweenTwoChecks) {
+  target.has_fua = target.has_write_cache = false;
+  Initiator& node = Open(1, 1);
+  node.host.paths[0].intercept = [&](const Request& request) -> std::optional<Response> {
+    if (request.cdb[0] == kModeSenseOpcode && std::exchange(target.has_write_cache, false)) {
+      target.DiscardCache();
+    }
+    return std::nullopt;
+  };
+  target.has_write_cache = true;
+  const IoStatus status = node.Write(SectorNumber(1), 1);
+  ASSERT_EQ(GetValue(SectorNumber(1)), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, IoStatus::kOk), "status");
 }
 
 TEST_F(ScsiDurabilityTest, NonVolatileCacheNeedsNeitherFuaNorSynchronizeCache) {

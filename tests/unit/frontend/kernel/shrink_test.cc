@@ -1,5 +1,7 @@
 // Races between the kernel's page reads, appends and shrinks, on the model of the kernel.
 
+#include <gtest/gtest-spi.h>
+
 #include "support/key_fixture.h"
 #include "testing/simulator/simulated_kernel.h"
 #include "testing/simulator/volume_view.h"
@@ -416,6 +418,21 @@ TEST_P(KernelShrinkTest, HolePunchByAThreadWithoutCpuTimeKeepsAPeersLaterWrite) 
   const std::string text = ReadText(second_, "file");
   EXPECT_EQ(text[0], data_[0]);
   EXPECT_EQ(text[kExtensionOffset], 's');
+}
+
+// Bug 106: the kernel zeroes the cached range only when the caller runs again.
+TEST_P(KernelShrinkTest, OpenBugHolePunchZeroesALaterStore) {
+  const Descriptor descriptor = OpenInKernel(O_RDWR);
+  StoreByte(descriptor, kExtensionOffset);
+  descriptor.file->reply_delay = 3s;
+  const auto punch = world_.Start(process_, kernel_->PunchHole(descriptor, {0, 64}));
+  world_.RunFor(100ms);
+  ASSERT_EQ(ReadText(first_, "file")[0], '\0');
+  StoreByte(descriptor, 0);
+  ASSERT_TRUE(world_.RunUntil([&] { return punch->has_value(); }, 5s));
+  ASSERT_OK(**punch);
+  const char stored_byte = ReadText(second_, "file")[0];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stored_byte, 's'), "'\\0'");
 }
 
 TEST_P(KernelShrinkTest, WritebackThatATruncationSuspendsPrecedesAPeersWrite) {

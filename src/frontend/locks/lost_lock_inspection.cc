@@ -357,15 +357,18 @@ std::map<pid_t, LostLockSet> LostLockInspection::FindHolders(
       if (skipped_processes.contains(process_id)) {
         continue;
       }
-      pid_t parent_id = 0;
-      for (std::vector<pid_t> ancestry = ListAncestry(process_id); !ancestry.empty();
-           ancestry.pop_back()) {
-        const pid_t id = ancestry.back();
-        const auto [entry, is_new] =
-            inspections.try_emplace(id, inspections.at(std::exchange(parent_id, id)));
-        if (is_new) {
-          entry->second.InspectProcess(id, /*is_caller=*/false);
-        }
+      // The process and its ancestors up to `id`, which has been inspected unless an id that was
+      // reused during the walk has formed a cycle.
+      std::vector<pid_t> new_ids;
+      pid_t id = process_id;
+      while (!inspections.contains(id) && std::ranges::count(new_ids, id) == 0) {
+        new_ids.push_back(std::exchange(id, ReadProcessIds(id).parent_id));
+      }
+      for (pid_t parent_id = inspections.contains(id) ? id : 0; !new_ids.empty();
+           new_ids.pop_back()) {
+        const pid_t new_id = new_ids.back();
+        inspections.try_emplace(new_id, inspections.at(std::exchange(parent_id, new_id)))
+            .first->second.InspectProcess(new_id, /*is_caller=*/false);
       }
       if (const LostLockSet locks = inspections.at(process_id).GetLostLocks(); !locks.empty()) {
         holders[process_id] = locks;

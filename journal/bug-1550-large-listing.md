@@ -27,4 +27,4 @@ One run each through real mounts on modest, on an overloaded machine. The writer
 | One pass between two reads of the directory's times | The times can miss a change (bug 1301), and safety would rest on them. |
 | Writers list their changed leaves during a listing, as the tester proposed. | The likely fix. Not built. |
 
-**Test.** None shows the cost. The mutants `deferred_listing_outcomes` and `listing_block_digest` cover the comparison of passes.
+**Test.** `SlowPassTest.OpenBugListingTimesOutBesideAWriter` is the expected failure, with 1,500 entries and 20 block reads a second. The mutants `deferred_listing_outcomes` and `listing_block_digest` cover the comparison of passes.

@@ -39,3 +39,20 @@ The kernel cannot be given an expired size for a file with an appender, so such 
 (`RejoinRefreshesTheSizesOfAppendersFirst`, with its mutant).
 
 **Left open.** Each expired size still takes a page key, about four reads and several calls into the kernel, 16 files at a time. On that host, the node restored about 150 a second.
+
+## 150,000 files in virtual time
+
+The fixture of `ManyExpiredSizesTest` runs the real `KernelCache` on a kernel that has only sizes, so it needs no descriptors. The node stalls for two lease periods, and all sizes expire.
+A round trip takes about 0.5 ms. These are single runs with a larger `kFileCount` and LUN, from the end of the stall. The CPU times include the simulated LUN and the peer.
+
+| open files | first new file, synced | CPU time until then | all sizes restored | CPU time until then | reads | writes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | 27 ms | 0.14 s | 2.0 s | 7 s | 105,234 | 14,961 |
+| 150,000 | 33 ms | 1.7 s | 19.7 s | 92 s | 1,050,550 | 148,230 |
+
+So the node works within 5 s if it gets a core, and the restoration grows about linearly. **That was not confirmed on real mounts,** where the watchdog, the helper and the kernel also take CPU time.
+
+The restoration stays at 7,500 files a second. More than 16 at a time was not tried: at 0.5 ms of CPU time per file, a real node is probably limited by its core first.
+At 15,000 files, a quarter of that is `KeyRow::UpdateOverflow`. The rest of the way needs a shrink without a page key, which is a change of the protocol.
+
+**Tests.** `NewFileDoesNotWaitForTheSizes`, and the expected failure `OpenBugFewerThan30000SizesAreRestoredPerSecond`.

@@ -50,3 +50,5 @@ An earlier build took 42 s for 20,000 jobs, and 45 s for a chain of 5,000. So th
 A directory costs an intent for its unlink, one for its last step, and three tombstones. At 5.5 CAWs, 4,000 directories a second exceed the LUN's 20,000.
 The allocation log, which holds 21 orphans, probably sets the present 1,600: [unlinks](mass-removal.md) reach the same rate. A chain takes about nine round trips
 per level, and no design can take less than one.
+
+`RemovalProgressTest.OpenBugDirectoryTakesOverFiveCompareAndWrites` is the expected failure.

@@ -1,4 +1,6 @@
 // Repeated pauses of one directory: how soon they start and take effect.
+#include <gtest/gtest-spi.h>
+
 #include "support/contention_fixture.h"
 
 namespace diskbound {
@@ -46,6 +48,48 @@ TEST_F(WriterPauseTest, ListerClearsTheLengthAfterThreeTimesAsLong) {
   EXPECT_GT(ReadState().pause_microseconds, 0);
   GetWorld().RunFor(100ms);
   EXPECT_EQ(ReadState().pause_microseconds, 0);
+}
+
+// Node 0 reads only 20 blocks a second, so that a pass over 1,500 entries takes as long as one over
+// millions would.
+class SlowPassTest : public ContentionFixture {
+ protected:
+  static constexpr size_t kEntryCount = 1500;
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StartNodes(2));
+    for (size_t index = 0; index < kEntryCount; ++index) {
+      ASSERT_OK(MakeNode(1, {root, fmt::format("{:060}", index)}));
+    }
+    InterceptFirstNode(0s, [this](const LunCommand& command, CommandPlan& plan) {
+      if (command.kind == Command::Kind::kRead && command.data.size() == kBlockSize) {
+        next_read_time_ = std::max(next_read_time_, GetWorld().Now()) + 50ms;
+        plan.request_delay += next_read_time_ - GetWorld().Now();
+      }
+    });
+  }
+
+  int ListForErrno() {
+    const auto listing = RunTask(0, GetFilesystem(0).ListDirectory(caller, root));
+    return listing ? 0 : listing.error().code;
+  }
+
+ private:
+  Instant next_read_time_{};
+};
+
+TEST_F(SlowPassTest, UnchangedDirectoryIsListed) { EXPECT_EQ(ListForErrno(), 0); }
+
+// Bug 1550: two passes do not fit in one pause.
+TEST_F(SlowPassTest, OpenBugListingTimesOutBesideAWriter) {
+  StartLoop(1, [this](Filesystem& filesystem, std::string name) -> Task<Status> {
+    co_await cluster->GetNode(1).process->Sleep(100ms);
+    CO_RETURN_IF_ERROR(co_await filesystem.MakeNode(caller, {root, name}, S_IFREG));
+    co_return Status();
+  });
+  const int listing_errno = ListForErrno();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listing_errno, 0), fmt::format("Which is: {}", ETIMEDOUT));
+  StopLoopsAfter(0s);
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Tree removal with many more directories than the orphan queue has entries.
+#include <gtest/gtest-spi.h>
+
 #include "base/coverage.h"
 #include "format/reserved_records.h"
 #include "support/project_fixture.h"
@@ -148,6 +150,25 @@ TEST_P(RemovalProgressTest, WideTreeIsFreed) {
   CreateJobs("t", 4 * kQueueCapacity);
   RemoveTree("p/t", first_);
   ExpectFreedWithin(2 * kLeasePeriod);
+}
+
+// Bug 2701: 4,000 directories a second must fit in the modest LUN's 20,000 compare-and-writes.
+TEST_P(RemovalProgressTest, OpenBugDirectoryTakesOverFiveCompareAndWrites) {
+  constexpr size_t kDirectoryCount = 100;
+  const InodeId top = CreateEntry(GetId("p"), "t");
+  for (size_t index = 1; index < kDirectoryCount; ++index) {
+    CreateEntry(top, std::to_string(index));
+  }
+  const auto caw_count = std::make_shared<size_t>();
+  // Heartbeats lie before the journals.
+  const SectorNumber first_sector = first_.GetSuperblock().GetJournalTableSector();
+  InterceptFirst([=](const LunCommand& command, CommandPlan& /*plan*/) {
+    *caw_count +=
+        command.kind == Command::Kind::kCompareAndWrite && command.sector >= first_sector ? 1 : 0;
+  });
+  RemoveTree("p/t", first_);
+  ExpectFreedWithin(2 * kLeasePeriod);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(*caw_count, 5 * kDirectoryCount), "caw_count");
 }
 
 TEST_P(RemovalProgressTest, ChainNeedsNoGracePeriodPerLevel) {

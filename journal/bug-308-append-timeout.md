@@ -15,4 +15,4 @@ no error of it can be retried, and a success would promise a commit and a push t
 `partly_stored_asynchronous_append` are expected failures.
 
 **Undone fix for `close`.** It waited for [the takeover of the stalled peer](bug-307-wait-for-stalled-peer.md#undone-fix-the-stalled-node-withholds-its-heartbeats-commit-e99e0892), and then succeeded.
-Without that takeover, the history checker must still accept its `EIO` after a lease period beside a peer's fault. `ETIMEDOUT` would deny the effect, and a program that then repeats its append would duplicate it.
+Without that takeover, the history checker must still accept its `EIO` after a lease period during a fault of a peer that has opened the file. `ETIMEDOUT` would deny the effect, and a program that then repeats its append would duplicate it.

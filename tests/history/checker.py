@@ -190,6 +190,22 @@ def find_unexplained_eio(operations, faults, all_operations=()):
             for loser in lock_losers
         )
 
+    def is_close_timeout(call):
+        """A close waits only for a peer that has opened its file, to push the size (bug 308)."""
+        if call.function != "close_file" or call.duration < lease_period:
+            return False
+        opener_indexes = {
+            other.node_index
+            for other in operations
+            if other.function in OPEN_FUNCTIONS
+            and other.key == call.key
+            and other.start < call.end
+        }
+        return any(
+            fault.key in opener_indexes and are_concurrent(fault, call)
+            for fault in faults
+        )
+
     def is_explained(call):
         if overlaps_fault(call):
             return True
@@ -197,15 +213,13 @@ def find_unexplained_eio(operations, faults, all_operations=()):
             # A peer can remove an inode between its lookup and its use, unless it is open.
             return call.function not in DESCRIPTOR_FUNCTIONS
         has_faulty_peer = any(are_concurrent(fault, call) for fault in faults)
-        is_peer_timeout = has_faulty_peer and call.duration >= lease_period
         if call.result == "EFAULT":
-            return is_peer_timeout
+            return has_faulty_peer and call.duration >= lease_period
         return (
             call.function in SYNC_FUNCTIONS
             # An append times out with EIO.
             or (call.function == "append_cell" and has_faulty_peer)
-            # So does a close that pushes the file's size to a stalled peer.
-            or (call.function == "close_file" and is_peer_timeout)
+            or is_close_timeout(call)
             or may_have_lost_lock(call)
             or may_rename_marked_file(call, operations, faults)
         )

@@ -487,18 +487,27 @@ class CheckerTest(unittest.TestCase):
                 not find_unexplained_eio([call], [fault]), is_explained, fault
             )
 
-    def test_timeout_of_a_close_needs_a_lease_period_and_a_concurrent_fault(self):
-        for duration, start, is_explained in (
-            (2.1, 15, True),
-            (1.9, 15, False),
-            (2.1, 25, False),
+    def test_timeout_of_a_close_needs_a_lease_period_and_a_fault_of_an_opener(self):
+        for duration, fault_start, opener, open_key, open_start, is_explained in (
+            (2.1, 15, "2/b", "file", 5, True),
+            (2.1, 15, "2/b", "file", 12, True),
+            (1.9, 15, "2/b", "file", 5, False),
+            (2.1, 25, "2/b", "file", 5, False),
+            (2.1, 15, "3/b", "file", 5, False),
+            (2.1, 15, "2/b", "other", 5, False),
+            (2.1, 15, "2/b", "file", 21, False),
         ):
-            call = Operation(
-                "1/a", "overwrite", "", "close_file", (), 10, 20, "EIO", duration
+            calls = [
+                Operation(opener, "overwrite", open_key, "open_file", (), open_start),
+                Operation(
+                    "1/a", "overwrite", "file", "close_file", (), 10, 20, "EIO", duration
+                ),
+            ]
+            fault = Operation(
+                "", "faults", "2", "stall_node", (2,), fault_start, fault_start + 10
             )
-            fault = Operation("", "faults", "2", "stall_node", (2,), start, start + 10)
             self.assertEqual(
-                not find_unexplained_eio([call], [fault]), is_explained, (call, fault)
+                not find_unexplained_eio(calls, [fault]), is_explained, (calls, fault)
             )
 
     def test_descriptor_error_needs_a_fault_of_its_node_since_the_open(self):

@@ -117,10 +117,17 @@ class PinListEditor {
     return MakeError(ErrorKind::kCorruption, "a pin list is broken at sector {}", sector);
   }
 
-  // Includes the transaction's changes.
+  // Includes the transaction's changes. Returns nothing if `sector` is not loaded, because a link
+  // from a record that changed between two reads has led to it. The caller's error then makes the
+  // runner validate the records.
   template <typename Body>
   std::optional<Body> DecodeRecord(SectorNumber sector) {
-    return DecodeBody<Body>(transaction_.Add(loaded_.at(sector), /*is_cached=*/false)->body);
+    const auto found = loaded_.find(sector);
+    if (found == loaded_.end()) {
+      CountBranch("orphans.pin_link_not_loaded");
+      return std::nullopt;
+    }
+    return DecodeBody<Body>(transaction_.Add(found->second, /*is_cached=*/false)->body);
   }
 
   void SetLinks(SectorNumber sector, PinLinks links) {

@@ -1,4 +1,5 @@
 // A node empties the pin lists of a slot whose owner has left.
+#include "base/coverage.h"
 #include "format/slot_area.h"
 #include "support/node_pair_fixture.h"
 
@@ -42,6 +43,28 @@ TEST_P(AbandonedPinListTest, DelayedNodeLeavesTheUnnamedFileOfTheNextOwnerPinned
   EXPECT_THAT(Run(third.Link(root_, id, MakeName("file"))), Succeeds());
   EXPECT_EQ(ReadText(first_, "file"), "contents");
   process_.Crash();
+}
+
+// Bug 3862. The same link results if the inode moves to another list after the read of the head.
+TEST_P(AbandonedPinListTest, LinkToARecordOutsideTheListDoesNotEndTheNode) {
+  const SectorNumber sector = CreatePinnedFile(second_).GetAddress().sector;
+  ASSERT_OK(Run(first_.Unmount()));
+  ASSERT_OK(Run(second_.Unmount()));
+  const Superblock superblock = first_.GetSuperblock();
+  const RecordImage original = VolumeView(lun_.GetStore(), superblock).ReadImage(sector).value();
+  Inode inode = DecodeBody<Inode>(original.body).value();
+  ASSERT_TRUE(IsPinned(inode));
+  inode.pin_links.previous_sector = GetPinListAddress(superblock, SlotIndex(2), 0).sector;
+  RecordImage moved = original;
+  moved.body = EncodeBody(inode);
+  lun_.GetStore().Write(sector, EncodeRecord(moved, superblock.volume_key, sector));
+  TakeBranchCounts();
+  ASSERT_OK(Run(first_.Mount()));
+  world_.RunFor(kLeasePeriod);
+  EXPECT_GT(TakeBranchCounts()["orphans.pin_link_not_loaded"], 0);
+  lun_.GetStore().Write(sector, EncodeRecord(original, superblock.volume_key, sector));
+  world_.RunFor(6 * kLeasePeriod);
+  EXPECT_GT(TakeBranchCounts()["orphans.unpinned"], 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fencing, AbandonedPinListTest, testing::Bool(), GetFencingModeName);

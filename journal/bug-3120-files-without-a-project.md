@@ -18,7 +18,10 @@ writable open of an orphan was rejected: an ordinary `open` that races with a pe
 
 ## Links in two projects
 
-This part stays open. Each option was ruled out by a counterexample, and none was built.
+**Fix for one quota and two links.** The XOR then identifies the other link's directory. If that is in the charged project, the rename of a link to a project without a quota keeps the charge.
+That costs one lookup of ancestors. The tests are `3120.usage_stays_within_quota`, which reported 10 MB of 4 MB before, and `QuotaAdmissionTest.FileStaysChargedWhileItsOtherLinkIsInTheQuota` with its mutant.
+
+The rest stays open, with the expected failures `two_quotas` and `three_links`. Each general rule has a counterexample.
 
 | option | counterexample |
 | --- | --- |

@@ -12,5 +12,15 @@
 
 **Cost.** One more read of the usage before SIGBUS.
 
-**Left open.** The false `EDQUOT` of a write, which predates that fix, and page reads of uncharged files. A write cannot ignore the refilled buffers, because they also
-hold the admitted writes that the bound of a quota depends on. Telling those from overwrites needs the extents of each buffered range, which has not been attempted.
+## The false `EDQUOT` of a write
+
+It predates that fix. A write cannot ignore the refilled buffers, because they also hold the admitted writes that the bound of a quota depends on.
+
+**Fix.** The gate sums the admissions that end during a call. Once that call's commit has succeeded for every file, the buffers count only up to that sum.
+Overwrites by `write` were admitted at their estimate, so within 256 MiB of the limit a write inside a sparse file reads its extents first.
+
+**Tests.** Case `3724.project_with_room_admits_writes`, whose two variants gave `EDQUOT` before; `QuotaAdmissionTest.WritesWhoseCommitFailsStillCount` with its mutant.
+
+**Cost.** Near the limit, one read of the inode and its extents for each write inside a sparse file.
+
+**Left open.** A rename or link is admitted in the commit hook, which cannot commit other files, so it still counts their overwrites. So does a write to a file without a name, for the other such files.

@@ -24,15 +24,29 @@ def overwrite_data(path):
         mapping.flush()
 
 
+def overwrite_by_writes(path):
+    descriptor = os.open(path, os.O_WRONLY)
+    end_time = time.monotonic() + SECONDS
+    while time.monotonic() < end_time:
+        for offset in range(0, DATA_SIZE, MIB):
+            os.pwrite(descriptor, b"y" * MIB, offset)
+
+
 def access_holes(path, variant):
-    """Adds at most 200 blocks."""
+    """Adds at most 256 blocks."""
     descriptor = os.open(path, os.O_RDWR)
-    mapping = mmap.mmap(descriptor, 0) if variant != "write" else None
+    mapping = mmap.mmap(descriptor, 0) if variant in ("load", "store") else None
     if mapping:
         mapping.madvise(mmap.MADV_RANDOM)
+    end_time = time.monotonic() + SECONDS
     for offset in range(0, 200 * MIB, MIB):
+        if time.monotonic() > end_time:
+            break
         if variant == "write":
             os.pwrite(descriptor, b"z", offset)
+        elif variant == "large_write":
+            os.pwrite(descriptor, b"z" * MIB, 0)
+            os.ftruncate(descriptor, 0)
         elif variant == "store":
             mapping[offset] = 1
         else:
@@ -41,7 +55,7 @@ def access_holes(path, variant):
     return "done"
 
 
-def access_holes_during_overwrites(cluster, variant):
+def access_holes_during_overwrites(cluster, variant, overwrite=overwrite_data):
     (root,) = cluster.start_nodes("node", lease_seconds=20)
     run_diskbound(cluster, "project", "create", f"{root}/p")
     run_diskbound(cluster, "quota", "set", f"{root}/p", "--bytes", 40 * MIB)
@@ -54,7 +68,7 @@ def access_holes_during_overwrites(cluster, variant):
     os.truncate(f"{root}/p/other", 1024 * MIB)
     reader, *writers = (cluster.start_client() for _ in range(FILE_COUNT + 1))
     for writer, path in zip(writers, paths):
-        writer.start_call(overwrite_data, path)
+        writer.start_call(overwrite, path)
     outcome = reader.get_outcome(access_holes, f"{root}/p/other", variant)
     for writer in writers:
         writer.receive_outcome()
@@ -67,6 +81,9 @@ def check_project_with_room_admits_page_faults(cluster, variant):
     access_holes_during_overwrites(cluster, variant)
 
 
-@register_case(wrong_result=r"the accesses: 'EDQUOT'", is_intermittent=True)
-def check_project_with_room_admits_writes(cluster):
-    access_holes_during_overwrites(cluster, "write")
+@register_case("beside_stores", "beside_writes")
+def check_project_with_room_admits_writes(cluster, variant):
+    if variant == "beside_stores":
+        access_holes_during_overwrites(cluster, "write")
+    else:
+        access_holes_during_overwrites(cluster, "large_write", overwrite_by_writes)

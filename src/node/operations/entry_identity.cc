@@ -26,10 +26,30 @@ Task<Result<ProjectId>> ChooseStoredProject(Session& session, std::optional<Proj
                                                : charged.value_or(target.value_or(kVolumeProject));
 }
 
-// Updates the stored project of `inode`, one of whose links moves between two directories.
-Task<Status> MoveStoredProject(Session& session, InodeId source, InodeId target, Inode& inode) {
-  CO_ASSIGN_OR_RETURN(const auto from, co_await FindChargedProject(session, source));
+// Whether `inode` is known to have a link in its stored project beside `entry`. Its fields identify
+// the other link only if it has two.
+Task<Result<bool>> HasOtherLinkInProject(Session& session, const EntryName& entry, Inode inode) {
+  if (inode.link_count != 2 || !inode.identifies_entry) {
+    co_return false;
+  }
+  ToggleEntry(session, entry, inode);
+  CO_ASSIGN_OR_RETURN(const auto project, co_await FindChargedProject(session, inode.parent));
+  co_return project == inode.project;
+}
+
+// Updates the stored project of `inode`, whose link `source` moves to another directory.
+Task<Status> MoveStoredProject(Session& session, const EntryName& source, InodeId target,
+                               Inode& inode) {
+  CO_ASSIGN_OR_RETURN(const auto from, co_await FindChargedProject(session, source.directory));
   CO_ASSIGN_OR_RETURN(const auto to, co_await FindChargedProject(session, target));
+  // The quota could not refuse the unlink that returns the file, after any growth.
+  if (to && HasQuota(session, inode.project) && !HasQuota(session, to)) {
+    CO_ASSIGN_OR_RETURN(const bool keeps_link,
+                        co_await HasOtherLinkInProject(session, source, inode));
+    if (keeps_link) {
+      co_return Status();
+    }
+  }
   // The stored project may lose its last link, and its recounts would then omit the file.
   if (to && (inode.link_count == 1 || from == inode.project || !from ||
              (from != to && HasQuota(session, to)))) {
@@ -96,8 +116,7 @@ Task<Status> RecordMovedEntry(Session& session, InodeId id, const EntryName& sou
     // The change of the source's leaf recalls the keys that rely on the mark.
     inode.has_contents_mark = false;
     if (HasStoredProject(inode)) {
-      CO_RETURN_IF_ERROR(
-          co_await MoveStoredProject(session, source.directory, target.directory, inode));
+      CO_RETURN_IF_ERROR(co_await MoveStoredProject(session, source, target.directory, inode));
     }
   }
   if (inode.identifies_entry) {

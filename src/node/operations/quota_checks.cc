@@ -17,6 +17,9 @@ namespace {
 // holds its locks.
 constexpr Duration kTreeWalkTimeout = std::chrono::seconds(1);
 
+// Within this many blocks of a limit, the estimates of concurrent overwrites could fill the rest.
+constexpr int64_t kExactAdmissionBlockCount = (256 << 20) / kBlockSize;
+
 // Keeps the previous project if `project` is unknown.
 void SetQuotaProject(Node& node, File& file, std::optional<ProjectId> project) {
   if (project && std::exchange(file.quota_project, project) != project) {
@@ -253,12 +256,20 @@ Task<Status> RefreshUnchargedFiles(Node& node, Session& session, ProjectId proje
   co_return Status();
 }
 
+// As QuotaGate::BufferedWrites::commit.
+Task<Result<bool>> CommitChargedWrites(Node& node, Session& session, ProjectId project) {
+  const WriteSelection selection = {WriteSelection::Kind::kCharged, project};
+  const SharedCommits& commits =
+      node.shared_commits.try_emplace(selection, node.volume.GetRuntime()).first->second;
+  const uint64_t failure_count = commits.failure_count;
+  CO_RETURN_IF_ERROR(co_await CommitSelectedWrites(node, session, selection));
+  co_return commits.failure_count == failure_count;
+}
+
 // Admits `block_count` further blocks of a file whose `quota_project` has a limit.
 Task<Result<QuotaGate::Admission>> AdmitBlocks(Node& node, Session& session, ProjectId project,
                                                int64_t block_count, bool is_charged) {
-  const auto commit_writes = [&] {
-    return CommitSelectedWrites(node, session, {WriteSelection::Kind::kCharged, project});
-  };
+  const auto commit_writes = [&] { return CommitChargedWrites(node, session, project); };
   if (is_charged) {
     co_return co_await node.quotas.AdmitWrite(session, project, block_count, std::nullopt,
                                               commit_writes);
@@ -409,13 +420,20 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   }
   const uint64_t file_size = file->buffer ? file->buffer->GetSize() : inode->size;
   const uint64_t begin = std::min(offset.value_or(file_size), kMaxFileSize);
-  const int64_t block_count = EstimateGrowth(*file, *inode, begin, begin + size);
+  int64_t block_count = EstimateGrowth(*file, *inode, begin, begin + size);
   CO_ASSIGN_OR_RETURN(const bool is_charged,
                       co_await TrackWrittenFile(node, session, file, *inode));
   if (block_count <= 0 || !file->quota_project || !HasQuota(session, file->quota_project)) {
     co_return nullptr;
   }
   const ProjectId project = *file->quota_project;
+  if (!file->IsUnstored() && begin + size <= inode->size &&
+      node.quotas.IsNearLimit(session, project, kExactAdmissionBlockCount)) {
+    CO_ASSIGN_OR_RETURN(const uint64_t hole_count,
+                        co_await CountHoleBlocks(node, session, file->id, begin / kBlockSize,
+                                                 GetBlockCount(begin + size)));
+    block_count = std::min(block_count, static_cast<int64_t>(hole_count));
+  }
   Result<QuotaGate::Admission> admission =
       co_await AdmitBlocks(node, session, project, block_count, is_charged);
   // The estimate assumes that the holes of a sparse file are in the range of this write.
@@ -559,6 +577,18 @@ Task<Status> DirectoryTransfers::AdmitStoredFiles(Transaction& transaction) {
 }
 
 Task<Status> DirectoryTransfers::CountMissingTree() {
+  const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
+  const Instant start_time = node_.volume.GetRuntime().Now();
+  // A count that has started during this system call is as recent as its own.
+  const WaitTimer* const timer = (co_await GetCallContext()).call_timer;
+  if (const auto kept = node_.tree_counts.find(id);
+      kept != node_.tree_counts.end() && timer != nullptr &&
+      kept->second->start_time > start_time - timer->GetElapsedTime() &&
+      (kept->second->is_for_quota || !is_target_limited_)) {
+    CountBranch("quota.tree_count_reused");
+    trees_[id] = *kept->second;
+    co_return Status();
+  }
   // The count sees only committed blocks.
   if (is_target_limited_) {
     CO_RETURN_IF_ERROR(
@@ -567,18 +597,23 @@ Task<Status> DirectoryTransfers::CountMissingTree() {
   const Duration timeout =
       is_target_limited_ ? std::max(kTreeWalkTimeout, node_.volume.GetTiming().lease_period / 2)
                          : kTreeWalkTimeout;
-  const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
-  CountedTree& tree = trees_[id] = {.is_for_quota = is_target_limited_};
+  CountedTree& tree = trees_[id] = {.is_for_quota = is_target_limited_, .start_time = start_time};
   const auto add_file = [&](const StoredProjectFile& file) -> Task<Status> {
     tree.stored_usage[file.project] += file.usage;
     tree.exclusive_usage[file.project] += file.outside_link_count == 0 ? file.usage : Usage();
     co_return Status();
   };
-  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout,
-                                   /*includes_peer_writes=*/is_target_limited_);
+  CO_RETURN_IF_ERROR(co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout,
+                                            /*includes_peer_writes=*/is_target_limited_));
+  std::erase_if(node_.tree_counts, [&](const auto& entry) {
+    return entry.second->start_time < start_time - node_.volume.GetTiming().max_call_time;
+  });
+  node_.tree_counts[id] = std::make_shared<const CountedTree>(tree);
+  co_return Status();
 }
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {
+  node_.tree_counts.erase(transfer.directory);
   // The cut makes every node forget the ancestors that it knows.
   CO_RETURN_IF_ERROR(co_await session_.GetRunner().GetEpochGate().EndEpoch(transfer.epoch));
   const CountedTree& tree = trees_.at(transfer.directory);

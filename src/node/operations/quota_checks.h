@@ -43,6 +43,17 @@ Task<> ApplyQuota(Node& node, Session& session, InodeId id, SpaceStatistics& spa
 // Starts a recount of the project of `directory`, from which a whole tree has been removed.
 Task<> RecountAfterTreeRemoval(Node& node, Session& session, InodeId directory);
 
+struct CountedTree {
+  TreeCount count;
+  // By project: the files that satisfy HasStoredProject.
+  UsageChanges stored_usage;
+  // The part of that whose links are all in the tree.
+  UsageChanges exclusive_usage;
+  // Whether the count was for a project with a quota, and so includes buffered writes.
+  bool is_for_quota = false;
+  Instant start_time{};
+};
+
 // Admits the directories that one rename moves between projects, and transfers their usage. That
 // misses concurrent changes below them, so Quotas::PrepareCommit also requests recounts.
 class DirectoryTransfers {
@@ -62,15 +73,6 @@ class DirectoryTransfers {
   Task<> FinishTransfers();
 
  private:
-  struct CountedTree {
-    TreeCount count;
-    // By project: the files that satisfy HasStoredProject.
-    UsageChanges stored_usage;
-    // The part of that whose links are all in the tree.
-    UsageChanges exclusive_usage;
-    // Whether the count was for a project with a quota, and so includes buffered writes.
-    bool is_for_quota = false;
-  };
   struct Transfer {
     InodeId directory;
     // Nothing stands for a removed tree.

@@ -73,7 +73,9 @@ Task<Status> CommitSelectedWrites(Node& node, Session& session, WriteSelection s
       files, files.size(), [&](const std::shared_ptr<File>& file) -> Task<Status> {
         const Semaphore::Permit permit = co_await file->mutex.Acquire();
         if (needs_commit(*file)) {
-          std::ignore = co_await node.locks.Commit(*file, LockAction::kKeep);
+          const bool is_committed =
+              (co_await node.locks.Commit(*file, LockAction::kKeep)).has_value();
+          commits.failure_count += is_committed ? 0 : 1;
           ScheduleSizePush(session, file);
         }
         co_return Status();

@@ -77,13 +77,21 @@ Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(
   const std::shared_ptr<View> view = slot =
       slot ? slot : std::make_shared<View>(volume.GetRuntime());
   growth = GetGrowth(growth);
-  const auto get_unread = [&] {
-    return view->growth + view->pending + Usage{writes.count_blocks()} + growth;
+  const int64_t earlier_block_count = view->admitted_block_count;
+  bool has_committed_writes = false;
+  const auto get_unread = [&](int64_t max_buffered_count = INT64_MAX) {
+    return view->growth + view->pending +
+           Usage{std::min(writes.count_blocks(), max_buffered_count)} + growth;
   };
   const auto is_within_limits = [&] {
     const int64_t uncharged_total =
         uncharged_block_count ? *uncharged_block_count + view->peer_block_count.value_or(0) : 0;
-    return IsWithinLimits(view->entry, growth, view->used + get_unread() + Usage{uncharged_total});
+    // After the commit, the buffers have only what has been admitted during this call, and
+    // writebacks, which can be ordered after it.
+    const Usage unread = has_committed_writes
+                             ? get_unread(view->admitted_block_count - earlier_block_count)
+                             : get_unread();
+    return IsWithinLimits(view->entry, growth, view->used + unread + Usage{uncharged_total});
   };
   const auto lacks_reports = [&] { return uncharged_block_count && !view->peer_block_count; };
   const auto is_within_allowance = [&] {
@@ -96,7 +104,9 @@ Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(
     const Instant start_time = volume.GetRuntime().Now();
     // Before the mutex, whose holder a commit may have to wait for.
     if (writes.commit && writes.count_blocks() > 0) {
-      CO_RETURN_IF_ERROR(co_await writes.commit());
+      CO_ASSIGN_OR_RETURN(has_committed_writes, co_await writes.commit());
+    } else if (writes.commit) {
+      has_committed_writes = true;
     }
     const Semaphore::Permit permit = co_await view->mutex.Acquire();
     // The calls that have waited during a read share the next one. The changes that have committed
@@ -111,7 +121,16 @@ Task<Result<QuotaGate::Admission>> QuotaGate::AdmitChange(
     }
   }
   view->pending += growth;
-  co_return Admission(view.get(), [view, growth](const void*) { view->pending += -growth; });
+  co_return Admission(view.get(), [view, growth](const void*) {
+    view->pending += -growth;
+    view->admitted_block_count += growth.block_count;
+  });
+}
+
+bool QuotaGate::IsNearLimit(ProjectId project, int64_t block_count) const {
+  const auto found = views_.find(project);
+  return found != views_.end() && !IsWithinLimits(found->second->entry, {block_count},
+                                                  found->second->used + Usage{block_count});
 }
 
 void QuotaGate::RecordCommit(ProjectId project, Usage change) {

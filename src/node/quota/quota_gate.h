@@ -16,8 +16,9 @@ class QuotaGate {
   struct BufferedWrites {
     // Returns an upper bound of the blocks that they add.
     std::function<int64_t()> count_blocks;
-    // Empty if the caller may hold the mutex of a file.
-    std::function<Task<Status>()> commit;
+    // Returns whether it has committed all writes that were buffered at its start. Empty if the
+    // caller may hold the mutex of a file.
+    std::function<Task<Result<bool>>()> commit;
   };
   // Counts a change as pending for as long as it exists.
   using Admission = std::shared_ptr<const void>;
@@ -35,6 +36,8 @@ class QuotaGate {
   }
   // Makes the next such call read the usage and the reports again.
   void ExpireReports(ProjectId project) { views_.at(project)->peer_block_count.reset(); }
+  // Whether the last read of the usage has left fewer than `block_count` blocks of the limit.
+  [[nodiscard]] bool IsNearLimit(ProjectId project, int64_t block_count) const;
   // For each committed change, whether or not it was admitted.
   void RecordCommit(ProjectId project, Usage change);
 
@@ -49,6 +52,8 @@ class QuotaGate {
     // What this node has added since that read began, and what it has admitted but not committed.
     Usage growth;
     Usage pending;
+    // The sum over all admissions that have ended.
+    int64_t admitted_block_count = 0;
     // SumUnchargedBlocks, if that read has included it.
     std::optional<int64_t> peer_block_count;
     uint32_t epoch = 0;

@@ -230,10 +230,10 @@ Task<Result<QuotaGate::Admission>> Quotas::AdmitEntry(Session& session, ProjectI
   co_return co_await GetState(session).gate.AdmitChange(project, growth, writes);
 }
 
-Task<Result<QuotaGate::Admission>> Quotas::AdmitWrite(Session& session, ProjectId project,
-                                                      int64_t block_count,
-                                                      std::optional<int64_t> uncharged_block_count,
-                                                      std::function<Task<Status>()> commit_writes) {
+Task<Result<QuotaGate::Admission>> Quotas::AdmitWrite(
+    Session& session, ProjectId project, int64_t block_count,
+    std::optional<int64_t> uncharged_block_count,
+    std::function<Task<Result<bool>>()> commit_writes) {
   return GetState(session).gate.AdmitChange(
       project, {block_count},
       {std::bind_front(count_buffered_blocks_, project), std::move(commit_writes)},

@@ -35,11 +35,14 @@ class Quotas {
   // Makes the admission of this attempt of `transaction` allow for `usage`, which leaves `project`
   // directly after the commit.
   void AddLeavingUsage(Transaction& transaction, ProjectId project, Usage usage);
-  // For a write that adds `block_count` blocks. `commit_writes` commits the project's buffers.
+  // For a write that adds `block_count` blocks. `commit_writes` is BufferedWrites::commit.
   Task<Result<QuotaGate::Admission>> AdmitWrite(Session& session, ProjectId project,
                                                 int64_t block_count,
                                                 std::optional<int64_t> uncharged_block_count,
-                                                std::function<Task<Status>()> commit_writes);
+                                                std::function<Task<Result<bool>>()> commit_writes);
+  bool IsNearLimit(Session& session, ProjectId project, int64_t block_count) {
+    return GetState(session).gate.IsNearLimit(project, block_count);
+  }
 
   // Both must follow an AdmitWrite with `uncharged_block_count`. This one returns once peers can
   // read that count, less at most an allowance. A task then lowers the report as the count falls.

@@ -1,6 +1,7 @@
 // The ways in which blocks enter a project without an ordinary write to one of its files.
 #include "base/concurrency.h"
 #include "base/coverage.h"
+#include "base/peer_wait.h"
 #include "support/quota_fixture.h"
 
 namespace diskbound {
@@ -269,6 +270,49 @@ TEST_P(QuotaAdmissionTest, DirectoryThatIsNotCountedInTimeStaysOutside) {
   EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
 }
 
+// Bug 3641.
+TEST_P(QuotaAdmissionTest, DeferredRenameCountsItsTreeOnce) {
+  MakeLimitedProject();
+  MakeDirectories({"outside/d"});
+  const SectorNumber sector = GetId("outside/d").GetAddress(kRootBucketIndex).sector;
+  const EntryName source = GetEntry("outside");
+  const EntryName target = GetEntry("p/outside");
+  int read_count = 0;
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    read_count += command.sector == sector ? 1 : 0;
+    plan.request_delay = std::chrono::milliseconds(50);
+  });
+  int call_count = 0;
+  const auto rename = [&]() -> Task<Status> {
+    CallContext context;
+    for (std::shared_ptr<const WaitTimer> timer;; context.request_timer = timer.get()) {
+      CallWaiter waiter = {.may_defer = true};
+      context.waiter = &waiter;
+      ++call_count;
+      const Status status =
+          co_await first_.Rename(root_, source, target, RenameMode::kReplace).WithContext(context);
+      if (!HasErrorKind(status, ErrorKind::kDeferred)) {
+        co_return status;
+      }
+      CO_RETURN_IF_ERROR(co_await waiter.deferred_wait());
+      timer = waiter.deferred_timer;
+    }
+  };
+  ASSERT_OK(Run(rename()));
+  EXPECT_GT(call_count, 1);
+  EXPECT_EQ(read_count, 1);
+  Heal();
+}
+
+// Bug 3641.
+TEST_P(QuotaAdmissionTest, LaterRenameCountsItsTreeAgain) {
+  MakeLimitedProject();
+  WriteFile("outside/file", MakeData(9));
+  ASSERT_EQ(RenamePath("outside", "p/outside"), EDQUOT);
+  RemoveFile("outside/file");
+  EXPECT_EQ(RenamePath("outside", "p/outside"), 0);
+}
+
 // Bug 3723.
 TEST_P(QuotaAdmissionTest, StallDoesNotEndTheCountOfASmallDirectory) {
   MakeLimitedProject();
@@ -371,6 +415,35 @@ TEST_P(QuotaAdmissionTest, EachLinkThatEntersIsAdmittedAndCharged) {
   EXPECT_EQ(RenamePath("outside/link-b", "p/link"), 0);
   EXPECT_EQ(ReadUsage("p"), std::pair(6, 2));
   ExpectExactCounters();
+}
+
+// Bug 3120.
+TEST_P(QuotaAdmissionTest, FileStaysChargedWhileItsOtherLinkIsInTheQuota) {
+  MakeLimitedProject();
+  MakeDirectories({"p/d"});
+  WriteFile("p/d/file", MakeData(3));
+  ASSERT_EQ(LinkPath("p/d/file", "p/link"), 0);
+  ASSERT_EQ(RenamePath("p/link", "outside/link"), 0);
+  EXPECT_EQ(ReadUsage("p"), std::pair(3, 2));
+  EXPECT_TRUE(HasErrorCode(TryWriteFile(second_, "outside/link", MakeData(9)), EDQUOT));
+  ASSERT_EQ(RenamePath("p/d/file", "outside/file"), 0);
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 1));
+  ExpectExactCounters();
+}
+
+// Bug 3724.
+TEST_P(QuotaAdmissionTest, WritesWhoseCommitFailsStillCount) {
+  MakeLimitedProject();
+  WriteFile("p/file", "");
+  const FileHandle handle = Run(first_.Open(root_, GetId("p/file"), O_WRONLY)).value();
+  ASSERT_OK(Run(Append(first_, handle, MakeData(6))));
+  InterceptFirst([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_refused = command.kind == Command::Kind::kWrite;
+    plan.refusal_status = IoStatus::kNoSpace;
+  });
+  EXPECT_EQ(RunForErrno(Append(first_, handle, MakeData(3))), EDQUOT);
+  Heal();
+  first_.Release(handle);
 }
 
 // Bug 2707.

@@ -132,8 +132,8 @@ class ChurnScenario(ToolCalls):
         expect_equal_entries(describe_snapshot(path), self.snapshots[project, name], path)
         self.counts["snapshot comparisons"] += 1
 
-    def run_round(self, name):
-        project = self.random.choice(PROJECTS)
+    def run_round(self, name, project=None):
+        project = project or self.random.choice(PROJECTS)
         print(time.strftime("%T"), name, flush=True)
         directory = f"{self.choose_mount()}/{project}"
         result = self.run_tool("snapshot", "create", f"{directory}@{name}", exit_codes=(0, 1))
@@ -150,18 +150,23 @@ class ChurnScenario(ToolCalls):
             del self.snapshots[project, name]
             self.run_tool("snapshot", "release", f"{self.choose_mount()}/{project}@{name}")
             self.run_tool("snapshot", "delete", f"{self.choose_mount()}/{project}@{name}")
+        if not self.worker_ids:
+            return
         if "faults" in self.features and self.random.random() < 0.1:
             self.inject_fault()
         if "tools" in self.features:
             self.run_random_tool()
         time.sleep(self.random.choice([0, 0, 0.3, 1]))
 
-    def crash_all_nodes(self):
+    def kill_all_nodes(self):
         for name in NODE_NAMES:
             self.cluster.signal_node(name, signal.SIGKILL)
         for name in NODE_NAMES:
             self.stop_workers(name)
             self.cluster.stop_node(name, signal.SIGKILL)
+
+    def crash_all_nodes(self):
+        self.kill_all_nodes()
         self.check_volume()
         self.run_tool("fsck", self.cluster.device, "--repair", "--hosts-were-reset")
         for name in NODE_NAMES:
@@ -176,7 +181,8 @@ class ChurnScenario(ToolCalls):
         if kind == "crash":
             self.crash_all_nodes()
         elif kind == "scrub":
-            self.run_tool(kind, self.cluster.device)
+            # Continual renames can hide a file from every walk (bug 217).
+            self.run_tool(kind, self.cluster.device, exit_codes=(0, 8))
         elif kind == "repair":
             path = f"{directory}/{self.random.choice(['d0', 'd1', 'f0', 'f1'])}"
             result = self.run_tool(kind, path, exit_codes=(0, 1))
@@ -190,19 +196,48 @@ class ChurnScenario(ToolCalls):
             row["path"]: (row["used_bytes"], row["used_files"]) for row in report
         }
 
+    def upgrade_crashed_volume(self):
+        """The nodes of --first-binary crash under load. Returns the files that `extract` finds."""
+        cluster = self.cluster
+        binary, cluster.binary = cluster.binary, cluster.options.first_binary
+        cluster.run_tool("mkfs", "--lease-period", "4s")
+        mount, *_ = [cluster.mount_node(name) for name in NODE_NAMES]
+        for name in TOP_DIRECTORIES:
+            os.mkdir(f"{mount}/{name}")
+        for name in NODE_NAMES:
+            self.start_workers(name)
+        time.sleep(self.random.uniform(4, 10))
+        self.kill_all_nodes()
+        cluster.binary = binary
+        self.check_volume()
+        self.run_tool("extract", cluster.device, f"{cluster.directory}/output", exit_codes=(0, 4))
+        self.repeat_tool("upgrade", cluster.device, "--hosts-were-reset", max_seconds=5)
+        return describe_snapshot(f"{cluster.directory}/output/files")
+
     def create_volumes(self):
         cluster = self.cluster
-        cluster.create_volume(
+        cluster.start_server(
+            *["--reservations"] * self.random.randrange(2),
             size="300M" if "full" in self.features else "1G",
-            server_arguments=["--reservations"] * self.random.randrange(2),
         )
+        cluster.lease_seconds = 4
+        if cluster.options.first_binary:
+            old_tree = self.upgrade_crashed_volume()
+        else:
+            cluster.run_tool("mkfs", "--lease-period", "4s")
         for name in NODE_NAMES:
             self.mount_node(name)
         mount = cluster.get_mount_point("operator")
+        if cluster.options.first_binary:
+            tree = describe_snapshot(mount)
+            # The extraction has the files with lost writes in another directory.
+            tree = {path: fields for path, fields in tree.items() if path in old_tree}
+            expect_equal_entries(tree, old_tree, "the upgraded volume")
+            self.counts["upgraded entries"] = len(tree)
         os.mkdir(f"{cluster.directory}/second")
         second = CaseCluster(cluster.launcher, f"{cluster.directory}/second", cluster.options)
         (self.copy_mount,) = second.start_nodes("copy", lease_seconds=20)
-        os.mkdir(f"{mount}/plain")
+        os.makedirs(f"{mount}/plain", exist_ok=True)
         for project in PROJECTS:
             self.run_tool("project", "create", f"{mount}/{project}")
             if "quotas" in self.features:
@@ -217,6 +252,9 @@ class ChurnScenario(ToolCalls):
         cluster = self.cluster
         print(f"features: {self.features}", flush=True)
         self.create_volumes()
+        if cluster.options.first_binary:
+            for project in PROJECTS:
+                self.run_round("upgraded", project)
         for name in NODE_NAMES:
             self.start_workers(name)
         try:

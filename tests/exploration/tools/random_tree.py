@@ -94,6 +94,7 @@ class RandomTree:
         self.link_scope = random.choice(["none", "none", "project", "volume"])
         self.change_count = 0
         self.remove_tree = remove_tree
+        self.has_acls = bool(remove_tree)
         self.mounts = []
 
     def generate_name(self):
@@ -182,7 +183,7 @@ class RandomTree:
                 (os.utime, (number, number)),
                 (os.setxattr, f"user.a{number % 3}", self.random.randbytes(number % 300)),
             ]
-            if self.remove_tree:
+            if self.has_acls:
                 calls.append((os.setxattr, "system.posix_acl_access", encode_acl(number)))
         if stat.S_ISREG(mode):
             calls += [(write_ranges, self.generate_ranges())] * 4 + [(os.truncate, number)]

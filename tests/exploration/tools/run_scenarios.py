@@ -17,9 +17,11 @@ from diff_scenario import DiffScenario
 from harness import CASES, Case
 from interrupted_repair_scenario import InterruptedRepairScenario
 from load_scenario import LoadScenario
+from loaded_repair_scenario import LoadedRepairScenario
 from repair_scenario import RepairScenario
 from series_scenario import SeriesScenario
 from soak_scenario import SoakScenario
+from upgrade_scenario import UpgradeScenario
 
 SCENARIOS = {
     "series": SeriesScenario,
@@ -27,9 +29,11 @@ SCENARIOS = {
     "backup": BackupScenario,
     "repair": RepairScenario,
     "interrupted-repair": InterruptedRepairScenario,
+    "loaded-repair": LoadedRepairScenario,
     "diff": DiffScenario,
     "churn": ChurnScenario,
     "soak": SoakScenario,
+    "upgrade": UpgradeScenario,
 }
 
 
@@ -51,7 +55,8 @@ def main():
     parser.add_argument("--seed-count", type=int, default=1)
     parser.add_argument("--round-count", type=int, default=10)
     parser.add_argument("--image", help="for series: upgrade tests/format/IMAGE.img.gz")
-    parser.add_argument("--old-binary", help="for backup, repair and churn: an earlier release")
+    parser.add_argument("--old-binary", help="for backup, repair, churn and upgrade: a release")
+    parser.add_argument("--first-binary", help="for churn and upgrade: an earlier format")
     parser.add_argument("--damage-other-blocks", action="store_true", help="for repair")
     parser.add_argument("--features", help="for churn: comma-separated; default: by the seed")
     settings, other_arguments = parser.parse_known_args()

@@ -38,10 +38,11 @@ class SeriesScenario(ToolCalls):
         for name in NODE_NAMES:
             self.cluster.stop_node(name, self.random.choice([signal.SIGTERM, signal.SIGKILL]))
 
+    def start_server(self):
+        self.cluster.start_server(*["--reservations"] * self.random.randrange(2), size="8G")
+
     def format_volume(self):
-        cluster = self.cluster
-        cluster.start_server(*["--reservations"] * self.random.randrange(2), size="8G")
-        cluster.run_tool("mkfs", "--lease-period", "4s", "--size", f"{self.size_megabytes}M")
+        self.cluster.run_tool("mkfs", "--lease-period", "4s", "--size", f"{self.size_megabytes}M")
         self.mount_nodes()
         os.mkdir(self.reference)
         for name in TOP_DIRECTORIES:
@@ -75,6 +76,7 @@ class SeriesScenario(ToolCalls):
         if self.cluster.options.image:
             self.upgrade_image(self.cluster.options.image)
         else:
+            self.start_server()
             self.format_volume()
         for name in PROJECTS:
             self.run_tool("project", "create", f"{self.choose_mount()}/{name}")

@@ -306,3 +306,15 @@ It built and ran nothing.
 | `2712` as restored | Stricter: the deleted case without `wrong_result`. |
 | 1053da25 | Stricter: both tests keep their former cases. |
 | The slot has 465 bytes; exploration accepts combined faults of the array, and 400 s per tool | The size stays exact. CI does not depend on the other two. |
+
+## Checks that were restored before release 0.4.1
+
+The author of these changes wrote this table, so it is not an independent review.
+
+| check | now |
+| --- | --- |
+| `EIO` from `close` in a history | Without a fault of its own node or a lost lock, the call must have lasted a lease period, during a fault of a node that has opened its file. That is the documented timeout of bug 308, which stays open. 14 histories of overwrites and appends had one `EIO` after a lease period, and passed. |
+| LIO's preemption beside a reset | The target's log decides the expected result: `ETIMEDOUT` if the reset has aborted the preemption, as in 8 of 24 runs, and success otherwise. The winner must be able to write in both cases. The trace found [bug 3910](bug-3910-lio-preemption-skips-writes.md). |
+| `AppendTakesFourOrFiveRoundTrips`, renamed | It measures 4.46 round trips with 4.04 commands of the follower, and 5.16 for large records. Its limits are 4.5, 4.25 and 5.3, instead of 4.5, 5 and 5.5. |
+| The expected failure of bug 2903 | It runs in virtual time, and erases the free blocks instead of waiting for their reuse. It requires the same cause in the hints, but no longer runs `snapshot diff`. |
+| The tests of bugs 3720, 3721 and 3723, the leak of 3701, the second admission wait of 3520 and the deadline of `close` | Each fails with a mutant that undoes its fix. |

@@ -1,4 +1,6 @@
 // Answers that describe the LUN, or an earlier command, rather than the sectors of their command.
+#include <gtest/gtest-spi.h>
+
 #include "device/command_parts.h"
 #include "tools/admin/deferred_errors.h"
 #include "tools/admin/metrics.h"
@@ -290,6 +292,15 @@ TEST_F(ScsiDeferredErrorTest, ReportIsStoredBeforeTheNextRegularHeartbeat) {
   node_.initiator.process.Crash();
   world.RunFor(3s);
   EXPECT_THAT(peer_.initiator.Run(peer_.PublishFile("new")), FailsWithCode(EROFS));
+}
+
+TEST_F(ScsiDeferredErrorTest, OpenBugCrashDirectlyAfterTheReportStopsNoPeer) {
+  QueueReport();
+  ASSERT_TRUE(world.RunUntil([this] { return is_reported_; }, 3s));
+  node_.initiator.process.Crash();
+  world.RunFor(3s);
+  const bool is_published = peer_.initiator.Run(peer_.PublishFile("new")).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_published), "is_published");
 }
 
 TEST_F(ScsiDeferredErrorTest, ReportToAToolStopsTheNodes) {

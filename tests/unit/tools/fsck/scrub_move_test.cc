@@ -1,4 +1,6 @@
 // A scrub beside nodes that rename files during each of its walks (bug 217).
+#include <gtest/gtest-spi.h>
+
 #include "support/node_pair_fixture.h"
 #include "tools/fsck/scrub.h"
 
@@ -151,6 +153,21 @@ TEST_P(ScrubMoveTest, ResumedScrubVerifiesOnlyWhatHasMovedIntoTheFinishedPart) {
   EXPECT_EQ(RunScrub(options).inode_count, 2);
   ASSERT_OK(Run(first_.Rename(root_, MakeName("tree"), MakeName("moved"), RenameMode::kReplace)));
   EXPECT_EQ(RunScrub(options).inode_count, 4);
+}
+
+TEST_P(ScrubMoveTest, OpenBugResumedScrubMissesAFileThatMovedUnderALateClock) {
+  CreateFile(S_IFREG);
+  world_.RunFor(2 * kLeasePeriod);
+  const ScrubOptions options = {.first_position = "\xff",
+                                .min_change_time = RunScrub().min_change_time};
+  machine_.wall_clock_offset -= 3 * kLeasePeriod;
+  ASSERT_OK(Run(MoveFile(0, /*uses_link=*/false)));
+  machine_.wall_clock_offset += 3 * kLeasePeriod;
+  world_.RunFor(2 * kLeasePeriod);
+  const ScrubReport report = RunScrub(options);
+  // The root is always verified.
+  const bool is_file_missed = report.inode_count == 1 && report.unverified_paths.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_file_missed), "is_file_missed");
 }
 
 TEST_P(ScrubMoveTest, VerifiesAMovedFileWithoutLeafDigests) {

@@ -84,6 +84,8 @@ class PeakChecker(RecordChecker):
 
     def note_call(self, call):
         self.counts[f"{call.function} {call.error or 'success'}"] += 1
+        if call.function not in ("reread", "snapshot_read"):
+            self.check_wait(call)
         is_slow = call.end - call.start > self.max_wait and call.function != "reread"
         if not is_slow and call.error in (None, "ENOENT", "EEXIST"):
             return
@@ -274,13 +276,7 @@ def check_peak(directory):
     checker = PeakChecker(directory)
     checker.check_events()
     checker.check_calls()
-    print(f"{len(checker.calls)} calls:", dict(sorted(checker.counts.items())))
-    for subject, labels in checker.notes.items():
-        print(f"NOTE {subject} ({len(labels)}): {labels[:2]}")
-    for violation in checker.violations[:10]:
-        print(f"VIOLATION {violation}")
-    print(f"{len(checker.violations)} violations")
-    return bool(checker.violations)
+    return checker.print_result(len(checker.calls))
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ UNKNOWN_ERRORS = {"EIO", "ENOTCONN", "ECONNABORTED"}
 NO_EFFECT_ERRORS = {"ETIMEDOUT", "ESTALE", "ENOSPC", "EDQUOT", "ELOOP", "EBUSY"}
 QUERIES = {"read", "load", "fstat", "stat", "getxattr", "list", "fsync", "close"}
 ARRAY_FAULTS = {"array_stall", "array_crash", "sectors", "thin_pool", "fill", "power_loss"}
+PARTIAL_FAULTS = {"stall", "hold", "drop", "slow", "medium", "no_space", "uneven", "cut"}
 BACKGROUND_COMMIT_SECONDS = 5
 MAX_STATE_COUNT = 300
 EXPECTED_REFUSAL = re.compile("the root of a project|has no snapshot| exists|is not connected")
@@ -77,6 +78,40 @@ class RecordChecker:
             and start <= fault["end"] + min(self.lease_seconds, 8)
             for fault in self.events["fault"]
         )
+
+    def list_faults(self, start, end):
+        """Returns the faults of all nodes that can have delayed a call."""
+        return [
+            fault
+            for fault in self.events["fault"]
+            if fault["start"] <= end and start <= fault["end"] + self.lease_seconds
+        ]
+
+    def check_wait(self, call):
+        """Limits the duration of a call on a node without a fault, by the faults of its peers."""
+        seconds = call.end - call.start
+        if seconds < 1 or self.has_fault(call.node, call.start, call.end):
+            return
+        faults = [fault["fault"] for fault in self.list_faults(call.start, call.end)]
+        subject = "longest wait " + ("beside a fault" if faults else "without a fault")
+        self.counts[subject] = max(self.counts[subject], round(seconds, 1))
+        # Bugs 307, 713 and 804: a call can wait longer for two failures, or for a live peer.
+        has_known_issue = sum(len(fault.split("+")) for fault in faults) > 1
+        has_known_issue |= bool(PARTIAL_FAULTS.intersection(faults))
+        if seconds > self.lease_seconds and has_known_issue:
+            self.notes["a wait for several or partial faults exceeds a lease period"].append(call)
+        elif seconds > self.lease_seconds * (1 if faults else 0.5):
+            self.violations.append(f"a wait of {seconds:.1f} s beside the faults {faults}: {call}")
+
+    def print_result(self, call_count):
+        """Returns whether there is a violation."""
+        print(f"{call_count} calls:", dict(sorted(self.counts.items())))
+        for subject, labels in self.notes.items():
+            print(f"NOTE {subject} ({len(labels)}): {labels[:2]}")
+        for violation in self.violations[:10]:
+            print(f"VIOLATION {violation}")
+        print(f"{len(self.violations)} violations")
+        return bool(self.violations)
 
     def allow_lost_writes(self, state, call):
         for key, inode in state.inodes.items():

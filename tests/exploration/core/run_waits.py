@@ -20,7 +20,14 @@ from case_cluster import list_descendants, signal_processes
 from check_record import read_entries
 from harness import CASES, Case, expect_equal, get_outcome, read_file, write_file
 from peak_client import has_mark
-from wait_calls import BLOCK_SIZE, CALLS, HOLDER_BLOCK, HOLDER_STATES, INITIAL_BLOCK, CaseFiles
+from wait_calls import (
+    BLOCK_SIZE,
+    CALLS,
+    HOLDER_BLOCK,
+    HOLDER_STATES,
+    INITIAL_BLOCK,
+    CaseFiles,
+)
 
 FAULTS = "kill,pause,short_pause,stall,restart,two_nodes,evict,helper,late_resume"
 HOLDER_NODES = ("holder0", "holder1")

@@ -7,6 +7,8 @@
 #include "base/peer_wait.h"
 #include "node/inode/permissions.h"
 #include "node/operations/space_checks.h"
+#include "node/quota/count_space.h"
+#include "node/volume/backoff.h"
 
 namespace diskbound {
 namespace {
@@ -95,7 +97,7 @@ Task<bool> DetectStagnation(Session& session, Event& wait_ended) {
 
 // Allocator::WaitForFreeBlocks gives ENOSPC only once no free is pending, which never happens
 // while root keeps replacing files within the reserve.
-Task<Status> WaitForAvailableBlocks(Session& session, uint64_t block_count) {
+Task<Status> WaitForPendingFrees(Session& session, uint64_t block_count) {
   CallContext wait_context;
   Event wait_ended(session.GetVolume().GetRuntime());
   const auto wait = [&]() -> Task<Status> {
@@ -115,6 +117,36 @@ Task<Status> WaitForAvailableBlocks(Session& session, uint64_t block_count) {
     co_return MakeError(ENOSPC);
   }
   co_return results.first;
+}
+
+// Like WaitForPendingFrees, and also releases and awaits the blocks that recounts retain.
+Task<Status> WaitForAvailableBlocks(Session& session, uint64_t block_count) {
+  const CallContext& call = co_await GetCallContext();
+  // Starts after the first wait, which may include a takeover.
+  std::optional<WaitTimer> timer;
+  const auto release_snapshots = [&] {
+    const uint64_t available_count = session.GetAllocator().GetSummary().available_block_count;
+    return ReleaseCountSnapshots(session, block_count - std::min(block_count, available_count));
+  };
+  // A deletion that ends during a wait may have no pending free yet when that wait decides.
+  for (bool was_deleting = co_await release_snapshots();;) {
+    const Status status = co_await WaitForPendingFrees(session, block_count);
+    if (!timer) {
+      timer.emplace(session.GetVolume());
+    }
+    if (!HasErrorCode(status, ENOSPC) ||
+        timer->GetElapsedTime() >= session.GetVolume().GetTiming().lease_period / 2) {
+      co_return status;
+    }
+    const bool is_deleting = co_await release_snapshots();
+    if (!std::exchange(was_deleting, is_deleting) && !is_deleting) {
+      co_return status;
+    }
+    CountBranch("root_reserve.recount_awaited");
+    std::ignore = co_await session.GetMembership().WaitForHeartbeat();
+    CO_RETURN_IF_ERROR(session.IsRevoked() ? MakeError(ErrorKind::kRevoked)
+                                           : call.CheckNotCancelled());
+  }
 }
 
 uint64_t CountPeers(Session& session) {

@@ -4,8 +4,8 @@
 
 #include "base/coverage.h"
 #include "node/projects/snapshot_changes.h"
+#include "node/quota/count_space.h"
 #include "node/quota/usage_reader.h"
-#include "node/space/root_reserve_size.h"
 #include "node/versions/epoch_reader.h"
 #include "node/versions/retention_list.h"
 
@@ -29,22 +29,18 @@ Status CheckSpaceForCount(Session& session) {
 // it.
 Task<Status> CheckRetainedSpace(Session& session, const SnapshotEntry& snapshot,
                                 Instant& next_check_time) {
-  // The largest write, which fails if it does not fit above the reserve.
-  constexpr uint64_t kWriteBlockCount = (1 << 20) / kBlockSize;
   CO_RETURN_IF_ERROR(CheckSpaceForCount(session));
   const Instant now = session.GetVolume().GetRuntime().Now();
   if (now < next_check_time) {
     co_return Status();
   }
   next_check_time = now + session.GetVolume().GetTiming().heartbeat_interval;
-  const Allocator& allocator = session.GetAllocator();
-  const uint64_t reserve = GetRootReserveSize(allocator.GetCapacity());
-  if (reserve == 0 || allocator.GetSummary().available_block_count > reserve + kWriteBlockCount) {
+  if (!IsOnlyRootReserveLeft(session)) {
     co_return Status();
   }
   const Result<uint64_t> retained_count =
       co_await ReadRetainedBlockCount(session.GetReader(), snapshot.retention);
-  co_return retained_count.value_or(0) >= kWriteBlockCount ? MakeError(ENOSPC) : Status();
+  co_return retained_count.value_or(0) >= kMinReleasedBlockCount ? MakeError(ENOSPC) : Status();
 }
 
 }  // namespace
@@ -148,6 +144,10 @@ Task<> Recounter::AdoptRecounts(Session& session, const Catalog& catalog) {
     adoption_times.emplace(project.root, time);
   }
   adoption_times_ = std::move(adoption_times);
+  // The node of a count may have failed.
+  if (!adoption_times_.empty() && IsOnlyRootReserveLeft(session)) {
+    co_await ReleaseCountSnapshots(session, /*missing_block_count=*/0);
+  }
   if (std::ranges::any_of(catalog.GetProjects(), &ProjectEntry::HasUsage)) {
     co_await requests_.AdoptPendingRequests(session);
   }

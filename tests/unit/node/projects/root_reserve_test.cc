@@ -45,6 +45,26 @@ class RootReserveTest : public testing::Test {
     return Run(node_.Publish(user_, directory_, files, nullptr));
   }
 
+  // Starts a count that takes two lease periods, and deletes a file that its snapshot then retains.
+  void DeleteFileDuringCount(uint64_t block_count) {
+    ASSERT_OK(PublishAsUser({{.path = "old", .data = Bytes(block_count * kBlockSize)}}).at(0));
+    std::set<SectorNumber> sectors;
+    InodeId parent = directory_;
+    for (int depth = 0; depth < 200; ++depth) {
+      parent = Run(node_.MakeNode(root_, {parent, "d"}, S_IFDIR)).value().id;
+      sectors.insert(parent.GetAddress(kRootBucketIndex).sector);
+    }
+    lun_.SetInterceptor([sectors](const LunCommand& command, CommandPlan& plan) {
+      if (sectors.contains(command.sector)) {
+        plan.request_delay = kLeasePeriod / 100;
+      }
+    });
+    TakeBranchCounts();
+    ASSERT_OK(Run(Projects(node_).RecountProject(root_, directory_)));
+    ASSERT_OK(Run(node_.Unlink(user_, {directory_, "old"})));
+    world_.RunFor(kLeasePeriod / 4);
+  }
+
   // Adds one file as root, and replaces another, ten times per second.
   Task<> ReplaceFilesForever() {
     for (int index = 0;; ++index) {
@@ -158,6 +178,28 @@ TEST_F(RootReserveTest, CountThatRetainsNothingEndsAtTheReserve) {
   world_.RunFor(kLeasePeriod / 2);
   EXPECT_EQ(GetBranchCount("quota.recount_cancelled"), 0);
   EXPECT_GT(GetBranchCount("quota.project_counted"), 0);
+}
+
+// Bug 3643.
+TEST_F(RootReserveTest, CountReleasesDeletedFilesAtTheReserve) {
+  ASSERT_NO_FATAL_FAILURE(DeleteFileDuringCount(1000));
+  const uint64_t reserve = GetSpace().root_block_count;
+  SetAvailableBlockCount(reserve + 100);
+  world_.RunFor(kLeasePeriod);
+  EXPECT_GT(GetSpace().available_block_count, reserve + 1000);
+  EXPECT_EQ(GetBranchCount("quota.project_counted"), 0);
+  world_.RunFor(4 * kLeasePeriod);
+  EXPECT_GT(GetBranchCount("quota.project_counted"), 0);
+}
+
+// Bug 3842.
+TEST_F(RootReserveTest, UserGetsTheBlocksThatACountRetains) {
+  ASSERT_NO_FATAL_FAILURE(DeleteFileDuringCount(1000));
+  SetAvailableBlockCount(GetSpace().root_block_count + 400);
+  EXPECT_TRUE(HasErrorCode(
+      PublishAsUser({{.path = "large", .data = Bytes(2000 * kBlockSize)}}).at(0), ENOSPC));
+  EXPECT_EQ(GetBranchCount("quota.recount_snapshot_released"), 0);
+  EXPECT_THAT(PublishAsUser({{.path = "new", .data = Bytes(1000 * kBlockSize)}}).at(0), Succeeds());
 }
 
 TEST_F(RootReserveTest, UserGetsNoTimeoutWhileRootReplacesFiles) {

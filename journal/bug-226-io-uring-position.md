@@ -71,4 +71,23 @@ The reverse is still allowed, for programs that rewind and read their output bac
 
 **Cost.** One inspection for each `write` that follows a `read` and a seek back to its start. A handle is exempt once an inspection has found a `pwrite`, so a database pays for one.
 
-**Open** once the queue entry is gone: the requests and all of the caller's state then equal those of a plain transfer and an `lseek` (`write_after_plain_read_and_closed_ring`, `closed_ring_between_plain_writes`).
+**Open** once the queue entry is gone: the requests and all of the caller's state then equal those of a plain transfer and an `lseek`. So io_uring's own transfer must be refused.
+
+## A filter for the inspection
+
+A plain transfer's thread sleeps in `request_wait_answer`, and io_uring's submitter does not. `/proc/TID/wchan` shows that without a lock, so the event loop can read it.
+
+**Fix.** The node inspects a transfer whose thread is not in that wait, unless the same held for the handle's previous transfer in that direction. So a program that only passes offsets to io_uring or AIO gets one more inspection per handle.
+A plain caller that has not fallen asleep yet gets a needless one. The filter starts once the node has seen that name, so a kernel that inlines the function behaves as before.
+
+**Tests.** `closed_ring_between_plain_writes` and `write_after_plain_read_and_closed_ring` were expected failures, and passed in 24 of 24 runs on Linux 7.3. Other kernels were not tested.
+
+| sequential 4 KiB calls, medians in µs, disk server, heavily loaded machine | `read` | `write` |
+| --- | --- | --- |
+| before, four runs | 52-84 | 20-44 |
+| with the filter, alternating with those | 66-105 | 23-58 |
+| before, three other runs | 75-99 | 26-41 |
+| an inspection of every transfer, alternating with those; rejected | 194-215 | 76-129 |
+
+**Open.** A transfer at the position that follows an asynchronous one with an offset is not inspected (`closed_ring_after_explicit_offsets`, an expected failure). Finding it takes a search of the queues for every asynchronous
+transfer, which the attempt with POLL has measured as at least ten times slower. Only the kernel can advance the position.

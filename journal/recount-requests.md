@@ -37,6 +37,8 @@ recount. Two projects with links to one file would then recount each other for e
 | Never take a file with links elsewhere | `project recount` could not correct such a file. |
 | **Also request it unless the inode has changed since that project's count** | The second count of a pair finds the first one's change, and requests nothing. |
 
+That did not end the recounts of three projects, and [bug 3843](bug-3843-recounts-never-end.md) replaced it.
+
 ## Usages that 0.4.0 has stored
 
 No field of a project's entry is spare. A count now resets the satisfied request to 1, which 0.4.0 reads as "counted". 0.4.0 left the request's epoch there, so any

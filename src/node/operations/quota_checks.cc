@@ -161,8 +161,7 @@ Task<Status> StoreTreeProject(Node& node, Session& session, InodeId directory) {
     if (!project || file.project == project) {
       co_return Status();
     }
-    const Status status = co_await StoreFileProject(session, node.recount_requests, file, *project,
-                                                    /*may_return=*/false);
+    const Status status = co_await StoreFileProject(session, node.recount_requests, file, *project);
     co_return IsDamage(status) ? Status() : status;
   };
   CO_RETURN_IF_ERROR(co_await session.GetRunner().GetEpochGate().WaitUntilOpen());

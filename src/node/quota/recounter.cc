@@ -43,6 +43,15 @@ Task<Status> CheckRetainedSpace(Session& session, const SnapshotEntry& snapshot,
   co_return retained_count.value_or(0) >= kMinReleasedBlockCount ? MakeError(ENOSPC) : Status();
 }
 
+// Whether each recount of `project` takes `file` from the project that it stores. That requests the
+// other project's recount, which must not take the file back.
+bool MayTakeFile(const Catalog& catalog, const ProjectEntry& project,
+                 const StoredProjectFile& file) {
+  const ProjectEntry* const stored = catalog.FindProject(file.project);
+  return file.outside_link_count == 0 || stored == nullptr || !stored->HasUsage() ||
+         (project.HasLimit() && !stored->HasLimit());
+}
+
 }  // namespace
 
 void Recounter::StartSession(Session& session) {
@@ -121,6 +130,7 @@ std::shared_ptr<Recounter::Run> Recounter::SpawnRun(Session& session, InodeId ro
 }
 
 Task<> Recounter::StartRecount(Session& session, InodeId root) {
+  started_epochs_[root] = session.GetRunner().GetEpochGate().GetEpoch() + 1;
   const std::shared_ptr<Run> run = SpawnRun(session, root);
   co_await run->finished.WaitFor(volume_.GetTiming().heartbeat_interval / 2);
 }
@@ -178,6 +188,7 @@ Task<Result<bool>> Recounter::RunStep(Session& session, InodeId root, Run& run) 
   CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
   const ProjectEntry* const project = catalog->FindProject(root);
   if (project == nullptr) {
+    started_epochs_.erase(root);
     co_return true;
   }
   const bool is_request_open =
@@ -246,15 +257,21 @@ Task<Status> Recounter::CountSnapshot(Session& session, ProjectEntry project,
         damage = IsDamage(inode) ? tl::unexpected(inode.error()) : damage;
         co_return inode;
       }};
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await catalog_.Read());
+  const auto started = started_epochs_.find(project.root);
+  const bool takes_all_files = project.count_epoch == 0 || (started != started_epochs_.end() &&
+                                                            project.count_epoch < started->second);
   // The transfer of a file from another project is a change after the cut.
   const auto charge_file = [&](const StoredProjectFile& file) -> Task<Status> {
     if (file.project == project.id) {
       run.count.usage += file.usage;
       co_return Status();
     }
-    const bool may_return = file.outside_link_count > 0 && project.count_epoch != 0;
-    const Status status =
-        co_await StoreFileProject(session, requests_, file, project.id, may_return);
+    if (!takes_all_files && !MayTakeFile(*catalog, project, file)) {
+      CountBranch("quota.shared_file_left");
+      co_return Status();
+    }
+    const Status status = co_await StoreFileProject(session, requests_, file, project.id);
     damage = IsDamage(status) ? status : damage;
     co_return IsDamage(status) ? Status() : status;
   };

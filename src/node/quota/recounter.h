@@ -22,6 +22,7 @@ class Recounter {
   // does not wait, and does nothing for a project whose usage is not kept.
   Task<Status> RequestRecount(Session& session, InodeId root, bool only_if_counted);
   // Starts the recount that the project has been marked for, and waits briefly for its end.
+  // Unlike a later one, it takes every file that also has links in other projects.
   Task<> StartRecount(Session& session, InodeId root);
   // For the node that maintains the catalog: starts the recounts that have waited for a lease
   // period, because their request is open or their node may have ended. Also requests one for each
@@ -73,6 +74,8 @@ class Recounter {
   std::optional<uint32_t> first_epoch_;
   // For each project whose last count is incomplete.
   std::map<ProjectId, Retry> retries_;
+  // By the project's root: the count_epoch that satisfies the last StartRecount.
+  std::map<InodeId, uint32_t> started_epochs_;
   // Both by the project's root.
   std::map<InodeId, std::shared_ptr<Run>> runs_;
   std::map<InodeId, Instant> adoption_times_;

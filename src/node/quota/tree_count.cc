@@ -87,7 +87,7 @@ Task<Status> CountTree(const TreeSource& source, InodeId root, StoredProjectVisi
 }
 
 Task<Status> StoreFileProject(Session& session, RecountRequests& requests,
-                              const StoredProjectFile& file, ProjectId project, bool may_return) {
+                              const StoredProjectFile& file, ProjectId project) {
   // As a visible transaction it takes no reserve for the inode's copy, which a snapshot retains.
   const Status status = co_await session.Run([&](Transaction& transaction) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(Inode inode, co_await transaction.Read<Inode>(file.id.GetAddress()));
@@ -100,12 +100,7 @@ Task<Status> StoreFileProject(Session& session, RecountRequests& requests,
       // Only another walk can tell whether a link remains in `project`.
       co_return co_await requests.RequireRequest(session, transaction, project);
     }
-    const CatalogPointer catalog = session.GetCoverage().GetCatalog();
-    if (!may_return || !catalog ||
-        transaction.GetOriginal(file.id.GetAddress())->tag.epoch <
-            catalog->GetMarkEpoch(inode.project, transaction.GetEpoch())) {
-      CO_RETURN_IF_ERROR(co_await requests.RequireRequest(session, transaction, inode.project));
-    }
+    CO_RETURN_IF_ERROR(co_await requests.RequireRequest(session, transaction, inode.project));
     inode.project = project;
     transaction.Write(file.id.GetAddress(), inode);
     co_return Status();

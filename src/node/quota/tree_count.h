@@ -40,10 +40,8 @@ Task<Status> CountTree(const TreeSource& source, InodeId root, StoredProjectVisi
                        TreeCount& count);
 
 // Charges `file` to `project`, unless it may have left that since the walk. Requests a recount of
-// its previous project, whose last count has omitted the file if it had no link there. With
-// `may_return`, it omits that for a file that has changed since that count, which may have taken
-// it. Two projects with links to one file would otherwise recount each other without end.
+// its previous project, whose last count has omitted the file if it had no link there.
 Task<Status> StoreFileProject(Session& session, RecountRequests& requests,
-                              const StoredProjectFile& file, ProjectId project, bool may_return);
+                              const StoredProjectFile& file, ProjectId project);
 
 }  // namespace diskbound

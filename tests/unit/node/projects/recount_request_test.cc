@@ -360,6 +360,50 @@ TEST_P(RecountRequestTest, ProjectsThatShareAFileStopRecounting) {
   EXPECT_EQ(ReadUsage("p/d").first + ReadUsage("q").first, 2);
 }
 
+// Bug 3843.
+TEST_P(RecountRequestTest, OverlappingRecountsOfProjectsThatShareFilesEnd) {
+  constexpr int kFileCount = 30;
+  const std::vector<std::string> projects = {"p", "q", "r", "s"};
+  MakeProjects(projects);
+  SetQuota("r", 1000, 0);
+  SetQuota("s", 1000, 0);
+  for (int index = 0; index < kFileCount; ++index) {
+    const std::string path = fmt::format("{}/file{}", projects[index % 4], index);
+    WriteFile(path, MakeData(1));
+    for (const std::string& project : std::span(projects).first(2 + index % 3)) {
+      ASSERT_OK(
+          Run(first_.Link(root_, GetId(path), GetEntry(fmt::format("{}/link{}", project, index)))));
+    }
+  }
+  lun_.SetInterceptor(
+      [](const LunCommand& /*command*/, CommandPlan& plan) { plan.request_delay = 3ms; });
+  const auto recount = [&](Filesystem& node, InodeId id) -> Task<> {
+    CHECK(co_await Projects(node).RecountProject(root_, id));
+  };
+  for (size_t index = 0; index < projects.size(); ++index) {
+    process_.Spawn(recount(index % 2 == 0 ? first_ : second_, GetId(projects[index])));
+  }
+  world_.RunFor(5 * kLeasePeriod);
+  TakeBranchCounts();
+  world_.RunFor(2 * kLeasePeriod);
+  ASSERT_EQ(TakeBranchCounts()["quota.project_counted"], 0);
+  int file_count = 0;
+  for (const std::string& project : projects) {
+    file_count += ReadUsage(project).second;
+  }
+  EXPECT_EQ(file_count, kFileCount);
+  ExpectExactCounters();
+}
+
+TEST_P(RecountRequestTest, QuotaTakesBackAFileThatKeepsALinkInIt) {
+  MakeTree();
+  SetQuota("p", 1000, 0);
+  ASSERT_OK(Run(first_.Link(root_, GetId("p/d/file"), GetEntry("p/link"))));
+  MovePath("p/d", "q/d");
+  ExpectUsageAfterRecounts("p", 3, 2);
+  EXPECT_EQ(ReadUsage("q"), std::pair(0, 1));
+}
+
 // Bug 2144.
 TEST_P(RecountRequestTest, ManualSnapshotsLeaveTheShareOfSchedulesAndRecounts) {
   MakeTree();

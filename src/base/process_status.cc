@@ -14,6 +14,7 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
   constexpr size_t kStateIndex = 0;
   constexpr size_t kParentIdIndex = 1;
   constexpr size_t kFlagsIndex = 6;
+  constexpr size_t kMinorFaultCountIndex = 7;
   constexpr size_t kUserTimeIndex = 11;
   constexpr size_t kThreadCountIndex = 17;
   constexpr size_t kStartTimeIndex = 19;
@@ -25,6 +26,7 @@ std::optional<ProcessStatus> ReadProcessStatus(const std::filesystem::path& dire
   if (fields.size() <= kStartTimeIndex ||
       !absl::SimpleAtoi(fields[kParentIdIndex], &status.parent_id) ||
       !absl::SimpleAtoi(fields[kFlagsIndex], &flags) ||
+      !absl::SimpleAtoi(fields[kMinorFaultCountIndex], &status.minor_fault_count) ||
       !absl::SimpleAtoi(fields[kUserTimeIndex], &status.user_time) ||
       !absl::SimpleAtoi(fields[kThreadCountIndex], &status.thread_count) ||
       !absl::SimpleAtoi(fields[kStartTimeIndex], &status.start_time)) {

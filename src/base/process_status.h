@@ -12,6 +12,8 @@ struct ProcessStatus {
   char state = 0;
   int parent_id = 0;
   uint32_t thread_count = 0;
+  // For a process, this includes its threads that have ended.
+  uint64_t minor_fault_count = 0;
   // Clock ticks in user mode.
   uint64_t user_time = 0;
   // Clock ticks since boot. With the process id, it identifies a process within one boot.

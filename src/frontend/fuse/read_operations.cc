@@ -4,6 +4,7 @@
 
 #include "frontend/fuse/dispatch.h"
 #include "frontend/fuse/transfer_arrival.h"
+#include "frontend/transfers/unpinned_buffer.h"
 
 namespace diskbound {
 namespace {
@@ -103,7 +104,7 @@ Task<Status> ProtectBuffer(MountState& mount, InodeId inode, Transfer transfer, 
 
 // Replies unless it fails.
 Task<Result<size_t>> ReadIntoCallerBuffer(Request& request, KernelInode inode, Transfer transfer,
-                                          PositionCheck position_check) {
+                                          int open_flags, PositionCheck position_check) {
   MountState& mount = request.GetMount();
   const PinTime pin_time = mount.unknown_buffers.RecordReadArrival(transfer.thread_id);
   CO_ASSIGN_OR_RETURN(ReadResult result, co_await mount.split_reads.ReadPart(transfer));
@@ -118,6 +119,8 @@ Task<Result<size_t>> ReadIntoCallerBuffer(Request& request, KernelInode inode, T
       CO_RETURN_IF_ERROR(
           co_await mount.file_positions.CheckExplicitOffset(transfer, position_check));
     }
+    CO_RETURN_IF_ERROR(
+        co_await FillUnpinnedBuffer(mount.transfers, mount.workers, transfer, open_flags, parts));
     CO_RETURN_IF_ERROR(co_await ProtectBuffer(mount, inode.id, transfer, pin_time, parts));
   }
   request.Reply(fuse_reply_iov, parts.data(), static_cast<int>(parts.size()));
@@ -141,7 +144,7 @@ Task<Status> Read(Request& request, fuse_ino_t node_id, size_t size, off_t offse
   FilePositions& positions = mount.file_positions;
   const Transfer transfer = RecordTransfer(request, node_id, file.fh, range, /*is_write=*/false);
   const Result<size_t> read_size =
-      co_await ReadIntoCallerBuffer(request, request.GetKernelInode(node_id), transfer,
+      co_await ReadIntoCallerBuffer(request, request.GetKernelInode(node_id), transfer, file.flags,
                                     positions.RecordTransfer(transfer, file.flags));
   positions.RecordResult(transfer, read_size);
   // SQLite reports EIO from a read as a malformed database.

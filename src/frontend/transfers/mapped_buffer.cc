@@ -36,6 +36,21 @@ std::string ConcatenateParts(std::span<const iovec> parts) {
   return data;
 }
 
+std::vector<BufferPart> ListBufferParts(pid_t thread_id, const SystemCall& call, uint64_t offset,
+                                        uint64_t size) {
+  std::vector<BufferPart> parts;
+  uint64_t next_offset = call.GetReadOffset().value();
+  for (const MemoryRange buffer : ListCallBuffers(thread_id, call)) {
+    const uint64_t buffer_offset = std::exchange(next_offset, next_offset + buffer.size);
+    const uint64_t begin = std::max(offset, buffer_offset);
+    const uint64_t end = std::min(offset + size, next_offset);
+    if (begin < end) {
+      parts.push_back({{buffer.address + (begin - buffer_offset), end - begin}, begin - offset});
+    }
+  }
+  return parts;
+}
+
 bool HasAnonymousBuffer(pid_t thread_id, const SystemCall& call, uint64_t offset, uint64_t size) {
   const std::optional<uint64_t> call_offset = call.GetReadOffset();
   if (!call_offset || (call.number != SYS_read && call.number != SYS_pread64)) {
@@ -49,7 +64,6 @@ bool HasAnonymousBuffer(pid_t thread_id, const SystemCall& call, uint64_t offset
 
 Result<MappingUse> FillMappedBuffer(const HelperCall::Arguments& request, const SystemCall& call,
                                     dev_t device) {
-  const std::optional<uint64_t> call_offset = call.GetReadOffset();
   const auto thread_id = static_cast<pid_t>(request.caller_thread_id);
   std::optional<std::vector<SharedMapping>> mappings = ListSharedMappings(thread_id);
   if (!mappings) {
@@ -59,26 +73,21 @@ Result<MappingUse> FillMappedBuffer(const HelperCall::Arguments& request, const 
   if (mappings->empty()) {
     return MappingUse::kNone;
   }
-  if (!call_offset) {
+  if (!call.GetReadOffset()) {
     return MappingUse::kUnknownBuffer;
   }
   MappingUse use = MappingUse::kOutsideBuffer;
-  uint64_t next_offset = *call_offset;
-  for (const MemoryRange buffer : ListCallBuffers(thread_id, call)) {
-    const uint64_t buffer_offset = std::exchange(next_offset, next_offset + buffer.size);
-    const auto get_address = [&](uint64_t offset) {
-      return buffer.address + std::clamp(offset, buffer_offset, next_offset) - buffer_offset;
-    };
+  for (const auto& [buffer, buffer_index] :
+       ListBufferParts(thread_id, call, request.offset, request.size)) {
     for (const SharedMapping& mapping : *mappings) {
       const MemoryRange range = mapping.range;
-      const uint64_t begin = std::max(get_address(request.offset), range.address);
-      const uint64_t end =
-          std::min(get_address(request.offset + request.size), range.address + range.size);
+      const uint64_t begin = std::max(buffer.address, range.address);
+      const uint64_t end = std::min(buffer.address + buffer.size, range.address + range.size);
       if (begin >= end) {
         continue;
       }
       std::string data(end - begin, '\0');
-      const uint64_t data_index = buffer_offset + (begin - buffer.address) - request.offset;
+      const uint64_t data_index = buffer_index + (begin - buffer.address);
       if (!ReadCallerMemory(getppid(), {request.data_address + data_index, data.size()},
                             data.data())) {
         return MakeError(EFAULT);

@@ -1,4 +1,4 @@
-// The parts of MappedReads that may block.
+// The parts of MappedReads and FillUnpinnedBuffer that may block.
 #pragma once
 
 #include <sys/uio.h>
@@ -13,6 +13,17 @@
 namespace diskbound {
 
 std::string ConcatenateParts(std::span<const iovec> parts);
+
+struct BufferPart {
+  MemoryRange range;
+  // Of the first byte that `range` receives.
+  uint64_t data_index = 0;
+};
+
+// Returns where `call` of `thread_id`, which must have a read offset, receives the `size` bytes at
+// the file offset `offset`.
+std::vector<BufferPart> ListBufferParts(pid_t thread_id, const SystemCall& call, uint64_t offset,
+                                        uint64_t size);
 
 // Returns true only if `call` of `thread_id` reads the `size` bytes at the file offset `offset`
 // into anonymous memory. Far cheaper than FillMappedBuffer, and causes no page fault.

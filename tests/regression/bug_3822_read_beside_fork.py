@@ -12,7 +12,14 @@ import threading
 
 from bug_2755_syncfs_ignores_sigkill import KERNEL_VERSION
 from framework import CaseSkipped
-from harness import expect_equal, expect_true, read_file, register_case, wait_until, write_file
+from harness import (
+    expect_equal,
+    expect_true,
+    read_file,
+    register_case,
+    wait_until,
+    write_file,
+)
 from system_calls import get_address, submit_aio
 
 

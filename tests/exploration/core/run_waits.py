@@ -298,16 +298,17 @@ class WaitRound:
         lease_seconds, io_timeout = self.options.lease_seconds, self.options.io_timeout
         has_no_timeout = call_name in ("load", "store", "syncfs") or self.may_queue(case, call_name)
         if self.fault.startswith("outage") and io_timeout and not has_no_timeout:
-            return 2 * io_timeout + TOLERANCE_SECONDS
+            # Each request of a system call has its own timeout.
+            return 3 * io_timeout + TOLERANCE_SECONDS
         if self.fault == "short_pause":
             return lease_seconds * 0.2 + TOLERANCE_SECONDS
         # Bug 804: a call waits for the second takeover too, after its commit.
         return 2 * lease_seconds if self.fault == "two_nodes" else lease_seconds
 
-    def report_violation(self, promise, description, case):
+    def report_violation(self, subject, description, case):
         calls = [(plan["name"], plan["node"], plan["opens_early"]) for plan in case["calls"]]
         label = f"{self.name}/{case['index']} {self.label} {case['states']} {calls}"
-        self.violations.append(f"{promise}: {description}: {label}")
+        self.violations.append(f"{subject}: {description}: {label}")
 
     def check_call(self, case, call_index, steps):
         plan, state = case["calls"][call_index], HOLDER_STATES[case["states"][0]]
@@ -319,10 +320,10 @@ class WaitRound:
             is_exempt = plan["name"] == "store" or self.may_queue(case, plan["name"])
             if seconds > 1 + TOLERANCE_SECONDS and not is_exempt:
                 description = f"the exit took {seconds:.1f} s after {len(steps)} steps"
-                self.report_violation("W15", description, case)
+                self.report_violation("fatal signal", description, case)
             return
         if plan.get("exit_code") != 0:
-            self.report_violation("M4", f"the exit code is {plan.get('exit_code')}", case)
+            self.report_violation("page fault", f"the exit code is {plan.get('exit_code')}", case)
             return
         for step in steps:
             seconds = step["end"] - step["start"]
@@ -331,13 +332,15 @@ class WaitRound:
             self.counts["longest wait"] = max(self.counts["longest wait"], round(seconds, 1))
             if seconds > self.get_max_wait(case, plan["name"]):
                 description = f"step {step['step']} of {plan['name']} took {seconds:.1f} s"
-                self.report_violation("B8", description, case)
+                self.report_violation("wait", description, case)
         error = steps[-1]["error"]
         for step in steps:
             if call_index == step["step"] == 0 and plan["name"] in BLOCK_CHANGES:
                 seconds = self.unchanged_times[case["index"]] - step["end"]
                 if seconds > 0 and not step["error"]:
-                    self.report_violation("D1", f"the holder's read is {seconds:.3f} s old", case)
+                    self.report_violation(
+                        "visibility", f"the holder's read is {seconds:.3f} s old", case
+                    )
         has_outage = self.fault.startswith("outage") and self.options.io_timeout
         allowed_errors = {None}
         allowed_errors |= {"ETIMEDOUT"} if self.fault == "two_nodes" or has_outage else set()
@@ -345,7 +348,7 @@ class WaitRound:
         allowed_errors |= {"EIO"} if may_be_marked or has_outage else set()
         if error not in allowed_errors:
             description = f"step {steps[-1]['step']} of {plan['name']} gave {error}"
-            self.report_violation("W10", description, case)
+            self.report_violation("error", description, case)
         # A failed step can follow the one that has the effect.
         if call.has_effect and (error is None or (error != "EIO" and steps[-1]["step"] <= 0)):
             files = self.get_files(case, "observer", call_index + 1)
@@ -353,7 +356,7 @@ class WaitRound:
             self.counts["checked effects"] += 1
             if has_effect is not (error is None):
                 description = f"{plan['name']} gave {error}, and its effect is {has_effect}"
-                self.report_violation("W8" if error else "B1", description, case)
+                self.report_violation("effect", description, case)
 
     def check_case(self, case, entries):
         state, files = (HOLDER_STATES[case["states"][0]], self.get_files(case, "observer"))
@@ -364,24 +367,26 @@ class WaitRound:
             seconds = entry["end"] - entry["start"]
             is_exempt = entry["role"] == "probe" and self.fault.startswith("outage")
             if entry["role"] != "caller" and entry["error"] and not is_exempt:
-                self.report_violation("W10", f"the {entry['role']} got {entry['error']}", case)
+                self.report_violation("error", f"the {entry['role']} got {entry['error']}", case)
             is_exempt |= any(call.blocks_directory for call in calls)
             if entry["role"] == "probe" and seconds > self.options.max_probe_wait and not is_exempt:
-                self.report_violation("W5", f"mkdir in the directory took {seconds:.1f} s", case)
+                self.report_violation(
+                    "blocked directory", f"mkdir in the directory took {seconds:.1f} s", case
+                )
         paths = [files.file, f"{files.directory}/moved", f"{files.root}/moved"]
         is_marked = any(get_outcome(has_mark, path) is True for path in paths)
         if is_marked and (not state.may_be_marked or self.label in ("stop", "busy+stop")):
-            self.report_violation("D10", "the file is marked", case)
+            self.report_violation("false mark", "the file is marked", case)
         is_unchanged = not any(call.is_exclusive for call in calls)
         if state.is_write_durable and is_unchanged and not files.has_block(HOLDER_BLOCK):
-            self.report_violation("B1", "the holder's synced block is lost", case)
+            self.report_violation("durability", "the holder's synced block is lost", case)
         # An append clears a mark that its node has reported.
         is_unchanged &= not any("append" in plan["name"] for plan in case["calls"])
         if state.may_be_marked and is_unchanged and not is_marked:
             self.counts["unsynced writes without a mark"] += 1
             if HOLDER_BLOCK not in read_file(files.file):
                 description = f"inode {os.stat(files.file).st_ino} lost a write without a mark"
-                self.report_violation("D8", description, case)
+                self.report_violation("missing mark", description, case)
 
     def check_round(self):
         entries = read_entries(self.record_path)
@@ -392,7 +397,9 @@ class WaitRound:
                 self.counts["bystander calls"] += 1
                 seconds = entry["end"] - entry["start"]
                 if entry["error"] or seconds > self.options.max_probe_wait:
-                    self.violations.append(f"W1: {self.name} {self.fault} {seconds:.1f} s {entry}")
+                    self.violations.append(
+                        f"unrelated call: {self.name} {self.fault} {seconds:.1f} s {entry}"
+                    )
         print(self.name, self.label, dict(self.counts))
         for violation in self.violations:
             print("VIOLATION", violation)

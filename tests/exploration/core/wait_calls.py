@@ -193,7 +193,7 @@ class Call:
     has_effect: Callable | None = None
     # A second call of the case could miss the file, or hide this call's effect.
     is_exclusive: bool = False
-    # Promise W5 exempts it.
+    # docs/internals/corner-cases.md lists it among the waits that block a directory.
     blocks_directory: bool = False
 
 
@@ -295,6 +295,7 @@ CALLS = {
         [lambda files: os.chown(files.directory, 7, 7)],
         lambda files: has_owner(files.directory),
         is_exclusive=True,
+        blocks_directory=True,  # Bug 3803.
     ),
     "fchmod_directory": Call(
         os.O_RDONLY | os.O_DIRECTORY,

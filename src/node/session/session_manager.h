@@ -32,7 +32,8 @@ class SessionManager {
   // Starts the first session. From then on the node rejoins by itself, until Leave.
   Task<Status> Join();
   // Ends the session and releases its slot.
-  Task<Status> Leave();
+  // `lockless_incarnation` is one that has released all of its write locks, or kNoIncarnation.
+  Task<Status> Leave(Incarnation lockless_incarnation);
 
   // The current session, or null while the node rejoins.
   [[nodiscard]] Session* GetSession() const;
@@ -88,6 +89,7 @@ class SessionManager {
   bool uses_read_leases_ = false;
   CallCounterState call_counter_state_ = CallCounterState::kOn;
   bool is_leaving_ = false;
+  Incarnation lockless_incarnation_ = kNoIncarnation;
   // A key has been registered by an attempt to join that has not succeeded.
   bool has_slotless_key_ = false;
 };

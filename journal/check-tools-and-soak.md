@@ -33,7 +33,7 @@ None lost data or changed a snapshot.
 | the node with a load and no faults, MB | 55 | 79 | 104 | 132 | 145 | 167 | 230 |
 
 The first node levelled off at about 280 MB. The second had not: it grew by about 2.5 KB per file that the cluster published, and stayed below the first.
-Its caches may still have been filling, so this run does not exclude a leak. No node had over 88 descriptors at a sample.
+Its caches may still have been filling, so this run does not exclude a leak. [A later one](memory-in-the-soak.md) shows that they were. No node had over 88 descriptors at a sample.
 
 ## Other runs
 

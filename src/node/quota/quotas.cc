@@ -82,6 +82,7 @@ class UsagePlan {
     if (source && after.link_count > 1 && after.link_count < before.link_count &&
         HasQuota(session_, source)) {
       inexact_projects.insert(*source);
+      unlinked_projects.insert(*source);
     }
     // The recount that follows the removal of a tree omits the files that have no link outside it.
     if (source && (target || !transaction_.GetRemovedTree())) {
@@ -100,6 +101,8 @@ class UsagePlan {
   std::set<ProjectId> entered_projects;
   // May contain kAllProjects.
   std::set<ProjectId> inexact_projects;
+  // Those with a quota that may have lost their last link to a file that stays charged to them.
+  std::set<ProjectId> unlinked_projects;
 
  private:
   // Returns nothing if `inode` is not charged.
@@ -197,6 +200,13 @@ Task<Status> Quotas::PrepareCommit(Session& session, Transaction& transaction) {
       CO_RETURN_IF_ERROR(co_await requests_.RequirePendingRequest(session, transaction, project));
     } else {
       CO_RETURN_IF_ERROR(co_await requests_.RequireRequest(session, transaction, project));
+    }
+  }
+  for (const ProjectId project : plan.unlinked_projects) {
+    // The removal of a tree changes the usage at its recount in any case.
+    if (const ProjectEntry* const entry = catalog->FindProject(project);
+        entry != nullptr && entry->count_epoch != 0 && !transaction.GetRemovedTree()) {
+      requests_.WatchUsageOnCommit(transaction, *entry);
     }
   }
   UsageChanges& changes = plan.changes;

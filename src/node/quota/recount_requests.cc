@@ -166,6 +166,34 @@ void RecountRequests::DeferRequest(ProjectId project, Duration delay) {
   deferred_time = std::min(deferred_time, time);
 }
 
+void RecountRequests::WatchUsageOnCommit(Transaction& transaction, const ProjectEntry& project) {
+  const WatchedUsage watched = {project.base_usage, transaction.GetEpoch()};
+  transaction.OnEnd([this, id = project.id, watched](Transaction::AttemptResult result) {
+    if (result == Transaction::AttemptResult::kCommitted) {
+      uint32_t& epoch = watched_usages_.try_emplace(id, watched).first->second.epoch;
+      epoch = std::max(epoch, watched.epoch);
+    }
+  });
+}
+
+void RecountRequests::CheckWatchedUsages(const Catalog& catalog) {
+  for (auto entry = watched_usages_.begin(); entry != watched_usages_.end();) {
+    auto& [id, watched] = *entry;
+    const ProjectEntry* const project = catalog.FindProject(id);
+    if (project != nullptr &&
+        std::exchange(watched.base_usage, project->base_usage) != project->base_usage) {
+      CountBranch("quota.omitted_files_searched");
+      for (const ProjectEntry& other : catalog.GetProjects()) {
+        if (other.id != id && other.HasUsage()) {
+          DeferRequest(other.id);
+        }
+      }
+    }
+    const bool is_finished = project == nullptr || project->count_epoch > watched.epoch;
+    entry = is_finished ? watched_usages_.erase(entry) : std::next(entry);
+  }
+}
+
 Task<> RecountRequests::ExpandDeferredRequest(Session& session) {
   const Result<CatalogPointer> catalog = co_await session.GetCoverage().GetCatalogReader().Read();
   if (catalog && deferred_times_.erase(kAllProjects) > 0) {

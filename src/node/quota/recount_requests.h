@@ -27,13 +27,25 @@ class RecountRequests {
   Task<> AdoptPendingRequests(Session& session);
   // Keeps a request in memory, to be stored after `delay`. `project` may be kAllProjects.
   void DeferRequest(ProjectId project, Duration delay = Duration::zero());
-  // Tries to store those whose time has come.
+  // For a `transaction` that may remove the last link that a file has in `project`, to which it
+  // stays charged. The project's recount then omits the file, and only another one can find it.
+  void WatchUsageOnCommit(Transaction& transaction, const ProjectEntry& project);
+  // Calls DeferRequest for all other projects if such a recount has changed the usage.
+  void CheckWatchedUsages(const Catalog& catalog);
+  // Tries to store the deferred requests whose time has come.
   Task<> StoreDeferredRequests(Session& session);
   // Call after each heartbeat. Returns the projects whose request this node has opened, once an
   // interval has passed without a cut. So a series of moves is followed by one recount.
   std::set<ProjectId> TakeSettledRequests(uint32_t epoch);
 
  private:
+  struct WatchedUsage {
+    // A recount changes this only if the usage was inexact.
+    Usage base_usage;
+    // Of the last transaction.
+    uint32_t epoch = 0;
+  };
+
   Task<Status> StoreOpenRequest(Session& session, ProjectId project);
   Task<Status> StoreRequiredRequest(Session& session, ProjectId project);
   // Replaces a deferred request for kAllProjects by one for each project.
@@ -42,6 +54,7 @@ class RecountRequests {
   Volume& volume_;
   // By project: when to store its request.
   std::map<ProjectId, Instant> deferred_times_;
+  std::map<ProjectId, WatchedUsage> watched_usages_;
   std::set<ProjectId> opened_projects_;
   // The argument of the last TakeSettledRequests, unless a request has been opened since.
   std::optional<uint32_t> observed_epoch_;

@@ -66,6 +66,9 @@ Task<> Recounter::ServeRequests(Session& session) {
   while (co_await session.GetMembership().WaitForHeartbeat()) {
     co_await requests_.StoreDeferredRequests(session);
     const CatalogPointer catalog = session.GetCoverage().GetCatalog();
+    if (catalog) {
+      requests_.CheckWatchedUsages(*catalog);
+    }
     for (const ProjectId id : requests_.TakeSettledRequests(gate.GetEpoch())) {
       if (const ProjectEntry* const project = catalog ? catalog->FindProject(id) : nullptr) {
         SpawnRun(session, project->root);

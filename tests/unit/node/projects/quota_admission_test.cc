@@ -446,6 +446,26 @@ TEST_P(QuotaAdmissionTest, WritesWhoseCommitFailsStillCount) {
   first_.Release(handle);
 }
 
+// Bug 3121.
+TEST_P(QuotaAdmissionTest, FileReturnsToTheProjectOfItsRemainingLinks) {
+  MakeProjects({"q"});
+  MakeLimitedProject();
+  WriteFile("q/file", MakeData(3));
+  ASSERT_EQ(LinkPath("q/file", "q/link"), 0);
+  ASSERT_EQ(LinkPath("q/file", "p/first"), 0);
+  ASSERT_EQ(LinkPath("q/file", "p/second"), 0);
+  TakeBranchCounts();
+  RemoveFile("p/first");
+  world_.RunFor(2 * kLeasePeriod);
+  EXPECT_EQ(GetBranchCount("quota.omitted_files_searched"), 0);
+  RemoveFile("p/second");
+  world_.RunFor(2 * kLeasePeriod);
+  EXPECT_EQ(ReadUsage("p"), std::pair(0, 0));
+  EXPECT_EQ(ReadUsage("q"), std::pair(3, 1));
+  EXPECT_EQ(GetBranchCount("quota.omitted_files_searched"), 1);
+  ExpectExactCounters();
+}
+
 // Bug 2707.
 TEST_P(QuotaAdmissionTest, ConcurrentWritersShareCommitsAndUsageReads) {
   constexpr size_t kWriterCount = 200;

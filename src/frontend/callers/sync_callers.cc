@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/process_status.h"
+#include "frontend/callers/capabilities.h"
 #include "frontend/callers/system_call.h"
 #include "frontend/linux/process_descriptors.h"
 
@@ -24,6 +25,12 @@ bool IsThreadKilled(pid_t thread_id) {
   return HasPendingFatalSignal(fmt::format("/proc/{}", thread_id));
 }
 
+// The descriptor of an overlay does not show which mount has its upper directory.
+bool MayBeSyncingOverlay(pid_t thread_id) {
+  const std::string stack = ReadKernelStack(thread_id);
+  return stack.empty() || IsOverlayStack(stack);
+}
+
 }  // namespace
 
 SyncCallers FindSyncCallers(const std::string& device) {
@@ -37,10 +44,14 @@ SyncCallers FindSyncCallers(const std::string& device) {
         callers.is_complete = false;
       }
       callers.has_global_sync |= call.number == SYS_sync;
-      if (call.number == SYS_syncfs &&
-          std::ranges::count(ListDescriptorNumbers(thread_id, device),
+      if (call.number != SYS_syncfs) {
+        continue;
+      }
+      if (std::ranges::count(ListDescriptorNumbers(thread_id, device),
                              static_cast<int>(call.arguments[0])) > 0) {
         (IsThreadKilled(thread_id) ? callers.killed_ids : callers.live_ids).push_back(thread_id);
+      } else if (MayBeSyncingOverlay(thread_id)) {
+        callers.is_complete = false;
       }
     }
   }

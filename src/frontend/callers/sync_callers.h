@@ -14,7 +14,7 @@ struct SyncCallers {
   std::vector<pid_t> killed_ids;
   // A thread is in sync(2), which discards errors.
   bool has_global_sync = false;
-  // The node has inspected every thread of the host.
+  // The node has inspected every thread of the host, and none may be in syncfs(2) on an overlay.
   bool is_complete = false;
 };
 

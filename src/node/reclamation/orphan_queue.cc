@@ -12,24 +12,25 @@ namespace {
 // A background checkpoint starts when the allocation log has this many orphans.
 constexpr size_t kCheckpointThreshold = Journal::kMaxOrphanCount * 2 / 3;
 
-// Whether the record with this index must not get the orphans.
-using RecordExclusion = absl::FunctionRef<bool(uint32_t, const std::vector<InodeBlock>&)>;
+// Whether the record with this index must not get this orphan.
+using RecordExclusion = absl::FunctionRef<bool(uint32_t, InodeBlock)>;
 
 // Fills the queue's records in order from the one at `cursor`. The owner of a slot keeps room for
 // its whole allocation log, unless records are damaged.
 Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblock,
                                                       Transaction& transaction, SlotIndex slot,
                                                       uint32_t cursor,
-                                                      const std::vector<InodeBlock>& orphans,
+                                                      std::vector<InodeBlock> orphans,
                                                       RecordExclusion is_excluded) {
   std::vector<QueuedOrphan> queued;
-  for (uint32_t step = 0; queued.size() < orphans.size(); ++step) {
+  for (uint32_t step = 0; !orphans.empty(); ++step) {
     const uint32_t record = (cursor + step) % superblock.orphan_record_count;
     const RecordAddress address = superblock.GetOrphanQueueAddress(slot, record);
     if (step == superblock.orphan_record_count) {
       co_return MakeError(ErrorKind::kCorruption, "the orphan queue of slot {} is full", slot);
     }
-    if (is_excluded(record, orphans)) {
+    const auto is_allowed = [&](InodeBlock orphan) { return !is_excluded(record, orphan); };
+    if (std::ranges::none_of(orphans, is_allowed)) {
       continue;
     }
     const Result<RecordVersionPointer> loaded =
@@ -42,8 +43,12 @@ Task<Result<std::vector<QueuedOrphan>>> AppendOrphans(const Superblock& superblo
     if (!queue || queue->inodes.size() >= OrphanQueue::kCapacity) {
       continue;
     }
-    while (queue->inodes.size() < OrphanQueue::kCapacity && queued.size() < orphans.size()) {
-      queued.push_back({slot, record, queue->inodes.emplace_back(orphans[queued.size()])});
+    for (const InodeBlock orphan : std::exchange(orphans, {})) {
+      if (queue->inodes.size() < OrphanQueue::kCapacity && is_allowed(orphan)) {
+        queued.push_back({slot, record, queue->inodes.emplace_back(orphan)});
+      } else {
+        orphans.push_back(orphan);
+      }
     }
     transaction.Write(address, *queue);
   }
@@ -90,8 +95,8 @@ Task<Result<std::vector<QueuedOrphan>>> RunAppend(
     absl::FunctionRef<Task<Result<std::vector<InodeBlock>>>(Transaction&)> take_orphans) {
   std::vector<QueuedOrphan> queued;
   std::optional<uint32_t> suspect_record;
-  const auto is_skipped = [&](uint32_t record, const std::vector<InodeBlock>& orphans) {
-    return record == suspect_record || is_excluded(record, orphans);
+  const auto is_skipped = [&](uint32_t record, InodeBlock orphan) {
+    return record == suspect_record || is_excluded(record, orphan);
   };
   const auto append = [&](Transaction& transaction) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const std::vector<InodeBlock> orphans, co_await take_orphans(transaction));
@@ -345,10 +350,8 @@ Task<Result<size_t>> OrphanQueueWriter::Append(OrphanSource take_orphans) {
 }
 
 Task<Result<size_t>> OrphanQueueWriter::AppendAndTrack(OrphanSource take_orphans) {
-  const auto is_excluded = [&](uint32_t record, const std::vector<InodeBlock>& orphans) {
-    return unread_records_.contains(record) || std::ranges::any_of(orphans, [&](InodeBlock orphan) {
-             return tracked_entries_.contains({record, orphan});
-           });
+  const auto is_excluded = [&](uint32_t record, InodeBlock orphan) {
+    return unread_records_.contains(record) || tracked_entries_.contains({record, orphan});
   };
   const uint32_t record_count = runner_.GetVolume().GetSuperblock().orphan_record_count;
   appends_.position += busy_records_.contains(GetCursor()) ? 1 : 0;

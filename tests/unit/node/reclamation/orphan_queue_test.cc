@@ -26,5 +26,28 @@ TEST_F(OrphanQueueTest, BlockThatAPeerHasTakenGoesToAnotherRecord) {
   EXPECT_NE(queue.TakeQueued().at(0).record, taken.record);
 }
 
+// Bug 3900.
+TEST_F(OrphanQueueTest, CheckpointSucceedsIfEachRecordTracksOneOfItsBlocks) {
+  Format({.orphan_record_count = 2});
+  TransactionRunner& runner = StartSession().GetRunner();
+  const RecordAddress root = superblock.GetRootInode().GetAddress();
+  const QueuedOrphan first = {SlotIndex(3), 0, {superblock.GetFirstBlock(1)}};
+  const QueuedOrphan second = {SlotIndex(3), 1, {superblock.GetFirstBlock(1) + 1}};
+  OrphanQueueWriter queue(runner, first.slot, {.orphans = {first, second}}, [] {});
+  queue.TakeQueued();
+  ASSERT_TRUE(Run(runner.Run([&](Transaction& transaction) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await transaction.Read<Inode>(root));
+    transaction.Lock(root);
+    transaction.GetAllocationLog().orphans = {first.inode, second.inode};
+    co_return co_await queue.PrepareCommit(transaction);
+  })));
+  ASSERT_TRUE(Run(queue.Checkpoint()));
+  const std::vector<QueuedOrphan> queued = queue.TakeQueued();
+  ASSERT_EQ(queued.size(), 2);
+  for (const QueuedOrphan& orphan : queued) {
+    EXPECT_EQ(orphan.record, orphan.inode == first.inode ? second.record : first.record);
+  }
+}
+
 }  // namespace
 }  // namespace diskbound

@@ -9,7 +9,7 @@ from harness import expect_equal, read_file, register_case, write_file
 from system_calls import Mapping
 
 
-@register_case(wrong_result=r"the byte in the hole: b'x'")
+@register_case()
 def check_hole_has_zeros(cluster):
     (node,) = cluster.start_nodes("node", lease_seconds=20)
     path = f"{cluster.directory if cluster.is_control else node}/file"

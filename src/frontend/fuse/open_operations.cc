@@ -133,6 +133,12 @@ Task<Status> Release(Request& request, fuse_ino_t node_id, fuse_file_info file) 
   if (file.fh == 0) {
     co_return Status();
   }
+  // The release would end the writable pages as if all of their stores had arrived.
+  if (request.GetMount().helper.GetRegistry().may_have_failed_writebacks &&
+      request.GetMount().kernel_cache.HasWritablePages(request.GetKernelInode(node_id))) {
+    request.GetFilesystem().RecordFailedWriteback(
+        request.GetInode(node_id), {EIO, "the watchdog may have failed a writeback"});
+  }
   request.GetMount().holders.RecordRelease(request.GetInode(node_id), file.fh);
   request.GetMount().publish_channels.CloseChannel(file.fh);
   request.GetMount().split_writes.RecordRelease(file.fh);

@@ -65,6 +65,8 @@ class CacheRegistry {
   // Incremented before and after the watchdog raises sizes.
   std::atomic<uint64_t> raise_sequence_number = 0;
   std::atomic<bool> has_invalidated_orphaned_pages = false;
+  // Set before the watchdog starts to fail requests, whose writebacks the node then never sees.
+  std::atomic<bool> may_have_failed_writebacks = false;
 
  private:
   std::atomic<size_t> slot_count_ = 0;

@@ -116,8 +116,14 @@ Task<Status> KernelCache::RunWrite(KernelWrite write, Operation<void> change) {
 
   // The kernel lets a page be read again, and become dirty, while the write is running. Its
   // writeback would then undo the write.
-  const ByteRange drop_range = file->AlignToPages(
-      may_append ? ByteRange{.begin = GetMinAppendOffset(*file, write.range.begin)} : write.range);
+  ByteRange changed_range = write.range;
+  if (may_append) {
+    changed_range = {.begin = GetMinAppendOffset(*file, write.range.begin)};
+  } else if (is_part && file->has_writable_pages && write.range.begin > file->bounds->max_size) {
+    // The old last page may have stores beyond the end of the file, which must not fill the hole.
+    changed_range.begin = file->bounds->min_size;
+  }
+  const ByteRange drop_range = file->AlignToPages(changed_range);
   // A peer's later truncation drops all pages, and can move an append to any offset.
   RangeRequest request{.range = may_append ? ByteRange() : drop_range};
   file->changes.push_back(request);

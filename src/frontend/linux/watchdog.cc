@@ -201,6 +201,7 @@ bool Watchdog::PollExit() {
 
 void InvalidatePagesAndFailRequests(const HelperMount& mount, CacheRegistry& registry,
                                     absl::FunctionRef<bool()> condition) {
+  registry.may_have_failed_writebacks = true;
   CacheExpiration expiration(mount, registry, registry.expiry_time);
   FailRequestsWhile(mount.fuse_descriptor, [&] { return expiration.Poll() || condition(); });
 }

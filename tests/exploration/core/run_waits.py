@@ -89,6 +89,10 @@ class WaitRound:
         if not CALLS[names[0]].is_exclusive and self.random.random() < 0.4:
             names += [self.random.choice([name for name in CALLS if not CALLS[name].is_exclusive])]
         states = [self.random.choice(self.options.states or list(HOLDER_STATES))]
+        # A holder that survives the fault would keep its lock, and block the call for ever.
+        may_survive = self.fault.startswith(("outage", "short_pause", "late_resume"))
+        if may_survive and states[0] == names[0] and names[0] in ("flock", "range_lock"):
+            states = ["relocked"]
         states += [self.random.choice(SHARED_STATES)] * (self.fault == "two_nodes")
         calls = [
             {
@@ -323,7 +327,7 @@ class WaitRound:
                 self.report_violation("fatal signal", description, case)
             return
         if plan.get("exit_code") != 0:
-            self.report_violation("page fault", f"the exit code is {plan.get('exit_code')}", case)
+            self.report_violation("exit", f"the exit code is {plan.get('exit_code')}", case)
             return
         for step in steps:
             seconds = step["end"] - step["start"]

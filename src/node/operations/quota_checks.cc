@@ -577,17 +577,6 @@ Task<Status> DirectoryTransfers::AdmitStoredFiles(Transaction& transaction) {
 
 Task<Status> DirectoryTransfers::CountMissingTree() {
   const InodeId id = std::exchange(missing_tree_, std::nullopt).value();
-  const Instant start_time = node_.volume.GetRuntime().Now();
-  // A count that has started during this system call is as recent as its own.
-  const WaitTimer* const timer = (co_await GetCallContext()).call_timer;
-  if (const auto kept = node_.tree_counts.find(id);
-      kept != node_.tree_counts.end() && timer != nullptr &&
-      kept->second->start_time > start_time - timer->GetElapsedTime() &&
-      (kept->second->is_for_quota || !is_target_limited_)) {
-    CountBranch("quota.tree_count_reused");
-    trees_[id] = *kept->second;
-    co_return Status();
-  }
   // The count sees only committed blocks.
   if (is_target_limited_) {
     CO_RETURN_IF_ERROR(
@@ -596,23 +585,17 @@ Task<Status> DirectoryTransfers::CountMissingTree() {
   const Duration timeout =
       is_target_limited_ ? std::max(kTreeWalkTimeout, node_.volume.GetTiming().lease_period / 2)
                          : kTreeWalkTimeout;
-  CountedTree& tree = trees_[id] = {.is_for_quota = is_target_limited_, .start_time = start_time};
+  CountedTree& tree = trees_[id] = {.is_for_quota = is_target_limited_};
   const auto add_file = [&](const StoredProjectFile& file) -> Task<Status> {
     tree.stored_usage[file.project] += file.usage;
     tree.exclusive_usage[file.project] += file.outside_link_count == 0 ? file.usage : Usage();
     co_return Status();
   };
-  CO_RETURN_IF_ERROR(co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout,
-                                            /*includes_peer_writes=*/is_target_limited_));
-  std::erase_if(node_.tree_counts, [&](const auto& entry) {
-    return entry.second->start_time < start_time - node_.volume.GetTiming().max_call_time;
-  });
-  node_.tree_counts[id] = std::make_shared<const CountedTree>(tree);
-  co_return Status();
+  co_return co_await CountLiveTree(node_, session_, id, add_file, tree.count, timeout,
+                                   /*includes_peer_writes=*/is_target_limited_);
 }
 
 Task<Status> DirectoryTransfers::FinishTransfer(Transfer transfer) {
-  node_.tree_counts.erase(transfer.directory);
   // The cut makes every node forget the ancestors that it knows.
   CO_RETURN_IF_ERROR(co_await session_.GetRunner().GetEpochGate().EndEpoch(transfer.epoch));
   const CountedTree& tree = trees_.at(transfer.directory);

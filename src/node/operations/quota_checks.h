@@ -51,7 +51,6 @@ struct CountedTree {
   UsageChanges exclusive_usage;
   // Whether the count was for a project with a quota, and so includes buffered writes.
   bool is_for_quota = false;
-  Instant start_time{};
 };
 
 // Admits the directories that one rename moves between projects, and transfers their usage. That

@@ -15,5 +15,5 @@ The checker's rule now accepts the `EIO` only if the creator's fault overlaps it
 200 tiles took 831 compare-and-writes before the fix, and 830 with it.
 
 FUSE does not tell the last `close` from another. A shell's `command >new_file` closes the original of a duplicate before it writes, which raised its cost from 3 compare-and-writes to 7.
-So the first `close` of an unwritten handle keeps the lock if its caller still has the file as one of the descriptors 1 to 9 (`IsRedirectionClose`, `3502.redirection_keeps_write_lock`).
+So the first `close` of an [unused file](bug-3940-close-beside-second-descriptor.md) keeps the lock if its caller still has the file as one of the descriptors 1 to 9 (`IsRedirectionClose`, `3502.redirection_keeps_write_lock`).
 The 4 further ones remain if another process closes the descriptor before the first write, such as the parent that has opened a child's output file.

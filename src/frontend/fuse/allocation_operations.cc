@@ -21,6 +21,7 @@ Task<Status> Allocate(Request& request, fuse_ino_t node_id, int mode, off_t offs
   const KernelWrite write{allocation.keeps_file_size ? KernelWrite::Kind::kSingleRequestWithinSize
                                                      : KernelWrite::Kind::kSingleRequest,
                           file.fh, request.GetThreadId(), MakeByteRange(offset, size)};
+  request.GetMount().unused_created_files.Erase(request.GetInode(node_id));
   request.AttributeToHandle(request.GetInode(node_id), file.fh);
   KernelCache& cache = request.GetMount().kernel_cache;
   cache.RecordInodeLock(request.GetKernelInode(node_id));

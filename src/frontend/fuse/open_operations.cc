@@ -29,7 +29,7 @@ Task<Status> Create(Request& request, fuse_ino_t parent, std::string name, mode_
     auto opener = co_await holders.InspectOpener(request.GetThreadId(), file.flags);
     CO_ASSIGN_OR_RETURN(const OpenedFile created,
                         co_await request.GetMount().kernel_cache.RunCreate(create));
-    request.GetMount().unused_created_handles.Insert(created.handle, true);
+    request.GetMount().unused_created_files.Insert(created.attributes.id, true);
     ReplyWithCreatedFile(request, created, file.flags);
     holders.SetOpenerState(created.attributes.id, created.handle, std::move(opener));
     co_return Status();
@@ -45,6 +45,7 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
     request.Reply(fuse_reply_open, &empty_file);
     co_return Status();
   }
+  mount.unused_created_files.Erase(request.GetInode(node_id));
   if (mount.checks_traceability) {
     CO_RETURN_IF_ERROR(co_await CheckCallerIsTraceable(mount.workers, request.GetThreadId()));
   }
@@ -82,17 +83,17 @@ Task<Status> Open(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   co_return Status();
 }
 
-// Whether the caller closes the new `handle` after duplicating it, as a shell does for `>FILE`.
+// Whether the caller closes a new, unused file after a dup(2), as a shell does for `>FILE`.
 // The close of the duplicate then releases the write lock, which the first write would only have to
 // take again.
-Task<bool> IsRedirectionClose(Request& request, InodeId inode, FileHandle handle) {
+Task<bool> IsRedirectionClose(Request& request, InodeId inode) {
   constexpr int kMaxRedirectedDescriptor = 9;
   constexpr Duration kInspectionTimeout = std::chrono::milliseconds(100);
   MountState& mount = request.GetMount();
-  if (mount.unused_created_handles.Find(handle) == nullptr) {
+  if (mount.unused_created_files.Find(inode) == nullptr) {
     co_return false;
   }
-  mount.unused_created_handles.Erase(handle);
+  mount.unused_created_files.Erase(inode);
   const auto has_duplicate = [thread_id = request.GetThreadId(), device = mount.holders.GetDevice(),
                               inode_number = inode.block.GetValue()] {
     return std::ranges::any_of(std::views::iota(1, kMaxRedirectedDescriptor + 1), [&](int number) {
@@ -114,8 +115,7 @@ Task<Status> Flush(Request& request, fuse_ino_t node_id, fuse_file_info file) {
   HandleHolders& holders = request.GetMount().holders;
   holders.RecordFormerUser({inode, file.fh}, request.GetThreadId());
   Status status;
-  if (!co_await IsRedirectionClose(request, inode, file.fh) ||
-      request.GetFilesystem().HasFailed(file.fh)) {
+  if (!co_await IsRedirectionClose(request, inode) || request.GetFilesystem().HasFailed(file.fh)) {
     status = co_await request.GetFilesystem().Flush(file.fh);
   }
   holders.RecordClose(inode, file.fh, request.GetThreadId());

@@ -44,7 +44,7 @@ Task<Status> Write(Request& request, fuse_ino_t node_id, RequestBufferPool::Buff
   // The kernel derives the offset of an append from its cached size, which misses other nodes.
   const bool is_append = (file.flags & O_APPEND) != 0 && !file.writepage;
   MountState& mount = request.GetMount();
-  mount.unused_created_handles.Erase(file.fh);
+  mount.unused_created_files.Erase(request.GetInode(node_id));
   if (file.writepage) {
     // The kernel writes a mapping's pages back on behalf of no process.
     request.AttributeToMappers(request.GetKernelInode(node_id));

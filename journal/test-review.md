@@ -318,3 +318,39 @@ The author of these changes wrote this table, so it is not an independent review
 | `AppendTakesFourOrFiveRoundTrips`, renamed | It measures 4.46 round trips with 4.04 commands of the follower, and 5.16 for large records. Its limits are 4.5, 4.25 and 5.3, instead of 4.5, 5 and 5.5. |
 | The expected failure of bug 2903 | It runs in virtual time, and erases the free blocks instead of waiting for their reuse. It requires the same cause in the hints, but no longer runs `snapshot diff`. |
 | The tests of bugs 3720, 3721 and 3723, the leak of 3701, the second admission wait of 3520 and the deadline of `close` | Each fails with a mutant that undoes its fix. |
+
+## Before release 0.4.1
+
+An independent review of c357cdb1..8a762f5a, by reading only. It includes the table above.
+
+### Weaker than before, or than the promise
+
+| change | what it no longer catches | what would restore it |
+| --- | --- | --- |
+| `churn` accepts exit code 8 of `scrub` | That code also means that the scrub could not run. It is accepted even without renames. | Require the report of unverified paths. |
+| The expected failure of bug 2903 runs in virtual time | The fallback and the message of `snapshot diff` for this cause. The cause itself is now forced, where the case was intermittent. | Accepted. |
+| LIO's preemption tests make the victim hold the reservation | Nothing that they caught before. But they show the fence only for that host, and any node can be the victim. | Bug 3910, which has an expected failure. |
+| `check_wait` of the core loads gives only a note beside several or partial faults | Any wait, however long, while the manual allows two lease periods for most calls. An earlier fault within one lease period counts as a second one. The check is new, so nothing was lost. | A violation above two lease periods, except for the calls of bugs 307 and 713. |
+| `run_waits.py` allows 5 s for an unrelated call, and three times `io_timeout` plus 2 s | A directory that is blocked for longer than the documented 50 ms, but for less than 5 s. Outages have no limit for queued calls, and no check of unrelated calls. | Accepted for a loaded machine. It shows that no call waits for a takeover, not the documented times. |
+| `run_waits.py` accepts `EIO` from any call on a file that may be marked | `EIO` from a call that does not report marks. | A list of calls, like `MARK_REPORTS` in `check_contention.py`. |
+| `JobChecker` gives only a note for an intact file whose rename gave `EIO` | Every false mark, also in a run without faults. | A violation if no node had a fault. |
+| `check_contention.py` accepts `ETIMEDOUT` beside any peer's fault | A timeout that comes too early. It does check that such a write has no effect. | A minimum duration of a lease period. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The snapshot checker follows a chain of copies (7ac84532) | As strict: it continues only from the first entry of a list, while the copy is younger than the snapshot. It still compares the contents, and a missing copy still fails. |
+| The history checker's rule for bug 3502 | Stricter: the fault must overlap the create, not any time up to the rename. |
+| Its rule for `EIO` from `close` | Stricter: the faulty node must have opened that file. That node may have closed it again, which the rule ignores. The error remains bug 308. |
+| LIO's preemption beside a reset | Stricter: the log selects one of the two replies, and the winner's write is always checked. |
+| `AppendTakesFourOrFiveRoundTrips` | Stricter than before. The former 4 commands of the follower are not restored: the limit is 4.25. |
+| `236` limits the open to 20 s | Stricter, and equal to promise 5. Without the fix it failed only one run of three, so it is a weak test of bug 2420. |
+| `test_page_writeback_outlasts_every_timeout` has no `O_SYNC` | As strict: such a writeback no longer commits, so the old scenario would not reach the retry. The mutant is the same. `309` and `1193` cover `O_SYNC`; `309` ignores the result of the first `msync`. |
+| Case 3166 is the variant `leaving` of 3163 | The same calls and assertion. |
+| `1193` appends through a second descriptor | As strict. An append with `O_SYNC` would fail on the full pool. |
+| `3724` stops its accesses when the overwrites end | As strict: later accesses ran beside no overwrite. |
+| `3502` has no control case with `fsync` | Stricter: the case must pass without it. |
+| The expected failures of 2205, 3120, 3724 and two of 226 must pass | Stricter. 2205, 3120 and 226 have new ones for what remains. |
+| `run_waits.py` gives no surviving holder the caller's lock | Justified: such a call blocks by design. |
+| Rewritten mutants | Each removes the same rule. |

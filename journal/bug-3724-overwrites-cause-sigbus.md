@@ -21,6 +21,6 @@ Overwrites by `write` were admitted at their estimate, so within 256 MiB of the 
 
 **Tests.** Case `3724.project_with_room_admits_writes`, whose two variants gave `EDQUOT` before; `QuotaAdmissionTest.WritesWhoseCommitFailsStillCount` with its mutant.
 
-**Cost.** Near the limit, one read of the inode and its extents for each write inside a sparse file.
+**Cost.** Near the limit, each write inside a sparse file looks up its extents. That [reads the inode](bug-3922-sparse-writes-near-quota.md) only without the write lock.
 
 **Left open.** A rename or link is admitted in the commit hook, which cannot commit other files, so it still counts their overwrites. So does a write to a file without a name, for the other such files.

@@ -19,4 +19,4 @@ held only for two counts in turn.
 **Tests.** Case 3843, `RecountRequestTest.OverlappingRecountsOfProjectsThatShareFilesEnd` and `QuotaTakesBackAFileThatKeepsALinkInIt`.
 
 **Cost.** Automatic recounts correct the state of [bug 3121](bug-3120-open-quota-bugs.md) less often. Only the node of `project recount` knows that its count takes every file, so a
-peer that walks in its place does not.
+peer that walks in its place [does not](bug-3923-peer-recount-omits-files.md).

@@ -197,6 +197,19 @@ int64_t EstimateGrowth(const File& file, const Inode& inode, uint64_t begin, uin
                            CountMissingBlocks(inode, std::max(size, end)) - filled_count);
 }
 
+// Like CountHoleBlocks, but does not read the inode while this node has the write lock of `file`.
+Task<Result<uint64_t>> CountWrittenHoleBlocks(Node& node, Session& session, const File& file,
+                                              uint64_t begin, uint64_t end) {
+  if (file.buffer) {
+    // A concurrent commit can replace the extents, and free the blocks of their tree.
+    const ExtentList extents = file.buffer->GetLockedInode().GetValue().extents;
+    if (const auto count = co_await CountUnmappedBlocks(node.data, extents, begin, end)) {
+      co_return *count;
+    }
+  }
+  co_return co_await CountHoleBlocks(node, session, file.id, begin, end);
+}
+
 // Returns an upper bound of the blocks of this node's uncharged files that must fit in `project`.
 // With `only_unnamed`, omits the files that have had a name, which peers may be writing too.
 int64_t CountUnchargedBlocks(Node& node, ProjectId project, bool only_unnamed = false) {
@@ -429,8 +442,8 @@ Task<Result<QuotaGate::Admission>> AdmitFileWrite(Node& node, Session& session,
   if (!file->IsUnstored() && begin + size <= inode->size &&
       node.quotas.IsNearLimit(session, project, kExactAdmissionBlockCount)) {
     CO_ASSIGN_OR_RETURN(const uint64_t hole_count,
-                        co_await CountHoleBlocks(node, session, file->id, begin / kBlockSize,
-                                                 GetBlockCount(begin + size)));
+                        co_await CountWrittenHoleBlocks(node, session, *file, begin / kBlockSize,
+                                                        GetBlockCount(begin + size)));
     block_count = std::min(block_count, static_cast<int64_t>(hole_count));
   }
   Result<QuotaGate::Admission> admission =

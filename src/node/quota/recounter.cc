@@ -52,6 +52,21 @@ bool MayTakeFile(const Catalog& catalog, const ProjectEntry& project,
          (project.HasLimit() && !stored->HasLimit());
 }
 
+// Deletes the snapshot that is being counted for the project at `root`, unless that is its first
+// count. The walk of that snapshot then fails with EAGAIN.
+Task<Status> CancelRepeatedCount(Session& session, CatalogReader& reader, InodeId root) {
+  CO_ASSIGN_OR_RETURN(const CatalogPointer catalog, co_await reader.Read());
+  const ProjectEntry* const project = catalog->FindProject(root);
+  if (project == nullptr || project->count_epoch == 0) {
+    co_return Status();
+  }
+  const SnapshotEntry* const snapshot = catalog->FindSnapshot(project->id, kRecountSnapshotName);
+  if (snapshot == nullptr || snapshot->state != SnapshotState::kComplete) {
+    co_return Status();
+  }
+  co_return co_await DeleteUnchangedSnapshot(session, reader, *snapshot);
+}
+
 }  // namespace
 
 void Recounter::StartSession(Session& session) {
@@ -117,6 +132,10 @@ Task<Status> Recounter::RequestRecount(Session& session, InodeId root, bool only
   if (is_requested && only_if_counted) {
     SpawnRun(session, root);
   } else if (is_requested) {
+    // A peer would serve this request after its current count, without taking every file.
+    if (!runs_.contains(root)) {
+      std::ignore = co_await CancelRepeatedCount(session, catalog_, root);
+    }
     co_await StartRecount(session, root);
   }
   co_return Status();

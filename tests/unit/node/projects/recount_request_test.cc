@@ -154,6 +154,24 @@ TEST_P(RecountRequestTest, NodeLeavesARunningWalkToItsPeer) {
   Heal();
 }
 
+// Bug 3923.
+TEST_P(RecountRequestTest, CommandReplacesTheCountOfAPeer) {
+  MakeTree();
+  WriteFile("q/shared", MakeData(4));
+  ASSERT_OK(Run(first_.Link(root_, GetId("q/shared"), GetEntry("p/link"))));
+  const SectorNumber sector = GetId("p/kept").GetAddress().sector;
+  lun_.SetInterceptor([&](const LunCommand& command, CommandPlan& plan) {
+    plan.is_held = command.sector == sector;
+  });
+  ASSERT_OK(Run(second_.RemoveTree(root_, GetEntry("p/d"))));
+  world_.RunFor(kLeasePeriod / 4);
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("p"))));
+  lun_.SetInterceptor([](const LunCommand& /*command*/, CommandPlan& /*plan*/) {});
+  lun_.ReleaseHeldCommands();
+  ExpectUsageAfterRecounts("p", 5, 2);
+  EXPECT_EQ(ReadUsage("q"), std::pair(0, 0));
+}
+
 TEST_P(RecountRequestTest, LoweredRequestIsPendingUntilItsCountIsStored) {
   MakeTree();
   const SectorNumber sector = GetId("p/kept").GetAddress().sector;

@@ -104,6 +104,9 @@ void Recounter::RepeatUnreliableCount(const ProjectEntry& project) {
     retries_.erase(project.id);
   } else if (predates_mount) {
     CountBranch("quota.old_count_repeated");
+    // Release 0.4.0 can leave a file charged to a project that has no link to it.
+    uint32_t& started_epoch = started_epochs_[project.root];
+    started_epoch = std::max(started_epoch, project.count_epoch + 1);
     requests_.DeferRequest(project.id);
   } else if (Retry& retry = retries_[project.id];
              std::exchange(retry.count_epoch, project.count_epoch) != project.count_epoch) {

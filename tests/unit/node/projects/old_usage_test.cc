@@ -44,5 +44,20 @@ TEST_P(OldUsageTest, IsRecountedOnceAfterTheMount) {
   EXPECT_EQ(TakeBranchCounts()["quota.project_counted"], 0);
 }
 
+// Bug 3924.
+TEST_P(OldUsageTest, RecountTakesFilesWithLinksInOtherProjects) {
+  MakeProjects({"p", "q"});
+  // Only the count of `p` then looks like one of that release.
+  ASSERT_OK(Run(Projects(first_).RecountProject(root_, GetId("q"))));
+  WriteFile("q/file", "x");
+  ASSERT_OK(Run(first_.Link(root_, GetId("q/file"), GetEntry("p/link"))));
+  const RecordAddress address = GetId("q/file").GetAddress();
+  const auto read_project = [&] { return GetView().ReadRecord<Inode>(address).value().project; };
+  RunOffline([&] { ASSERT_EQ(read_project(), 2); });
+  world_.RunFor(20 * kLeasePeriod);
+  EXPECT_EQ(read_project(), 1);
+  ExpectExactUsage();
+}
+
 }  // namespace
 }  // namespace diskbound

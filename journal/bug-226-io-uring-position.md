@@ -73,9 +73,12 @@ The reverse is still allowed, for programs that rewind and read their output bac
 
 **Open** once the queue entry is gone: the requests and all of the caller's state then equal those of a plain transfer and an `lseek`. So io_uring's own transfer must be refused.
 
-## A filter for the inspection
+## A filter for the inspection, which was undone
 
-A plain transfer's thread sleeps in `request_wait_answer`, and io_uring's submitter does not. `/proc/TID/wchan` shows that without a lock, so the event loop can read it.
+Commit 8923b9be has the code. It could deadlock the node ([bug 3960](bug-3960-exec-blocks-the-event-loop.md)), which is worse, and on a worker the filter costs as much as the inspection.
+So its two cases are expected failures again.
+
+A plain transfer's thread sleeps in `request_wait_answer`, and io_uring's submitter does not. `/proc/TID/wchan` shows that. It was wrongly believed to take no lock, so the event loop read it.
 
 **Fix.** The node inspects a transfer whose thread is not in that wait, unless the same held for the handle's previous transfer in that direction. So a program that only passes offsets to io_uring or AIO gets one more inspection per handle.
 A plain caller that has not fallen asleep yet gets a needless one. The filter starts once the node has seen that name, so a kernel that inlines the function behaves as before.
@@ -89,5 +92,5 @@ A plain caller that has not fallen asleep yet gets a needless one. The filter st
 | before, three other runs | 75-99 | 26-41 |
 | an inspection of every transfer, alternating with those; rejected | 194-215 | 76-129 |
 
-**Open.** A transfer at the position that follows an asynchronous one with an offset is not inspected (`closed_ring_after_explicit_offsets`, an expected failure). Finding it takes a search of the queues for every asynchronous
+**Not covered.** A transfer at the position that follows an asynchronous one with an offset is not inspected. Finding it takes a search of the queues for every asynchronous
 transfer, which the attempt with POLL has measured as at least ten times slower. Only the kernel can advance the position.

@@ -16,3 +16,5 @@ under its other dentry, since the second inode would be bug 236 again. The deadl
 With the fix, it passed six of six runs.
 
 **Cost.** A call gives up after 10 s, where a later attempt could have succeeded. So does a `chdir` to a directory that is only a working directory: it then succeeds with a second dentry, as it did after 20 s.
+
+**Correction.** A model reviewer noticed that the new wait ignored SIGKILL, because its task lacks the request's context. `RunUntilDeadline` now also ends for an abandoned request. That has no test of its own.

@@ -10,7 +10,7 @@ from snapshot_commands import run_diskbound
 
 @register_case()
 def check_new_quota_omits_linked_file(cluster):
-    root, deleter = cluster.start_nodes("node", "deleter")
+    root, deleter = cluster.start_nodes("node", "deleter", lease_seconds=10)
     run_diskbound(cluster, "project", "create", f"{root}/old")
     write_file(f"{root}/old/file", b"data")
     os.link(f"{root}/old/file", f"{root}/old/link")
@@ -31,7 +31,7 @@ def check_new_quota_omits_linked_file(cluster):
 
 @register_case(wrong_result=r"the write outside all projects: 'EDQUOT'")
 def check_quota_omits_linked_file_of_moved_directory(cluster):
-    root, mover = cluster.start_nodes("node", "mover")
+    root, mover = cluster.start_nodes("node", "mover", lease_seconds=10)
     run_diskbound(cluster, "project", "create", f"{root}/project")
     run_diskbound(cluster, "quota", "set", f"{root}/project", "--bytes", "1M")
     os.mkdir(f"{root}/project/directory")

@@ -15,7 +15,7 @@ FILE_SIZE = 1 << 20
 
 
 def crash_after_uncounted_write(cluster, unwritable_sectors):
-    root, writer = cluster.start_nodes("node", "writer")
+    root, writer = cluster.start_nodes("node", "writer", lease_seconds=10)
     project = f"{root}/project"
     run_diskbound(cluster, "project", "create", project)
     os.mkdir(f"{project}/directory")

@@ -20,11 +20,6 @@ submit_to_lasting_ring = functools.partial(submit_io_uring, keeps_ring=True)
 def open_file(cluster, contents, access_mode=os.O_RDWR):
     [node] = cluster.start_nodes("node", lease_seconds=20)
     write_file(f"{node}/file", contents)
-    # The node relies on /proc/TID/wchan only once it has found a caller asleep in a plain transfer.
-    other_descriptor = os.open(f"{node}/other", os.O_RDWR | os.O_CREAT | os.O_DIRECT)
-    for offset in range(500):
-        os.pread(other_descriptor, 1, offset)
-    os.close(other_descriptor)
     return f"{node}/file", os.open(f"{node}/file", access_mode | os.O_DIRECT)
 
 
@@ -106,22 +101,10 @@ def check_worker_of_closed_ring_between_plain_writes(cluster):
     expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
-@register_case()
-def check_closed_ring_between_plain_writes(cluster):
-    writers = [os.write, write_with(submit_io_uring), os.write]
-    expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
-
-
 @register_case(wrong_result=r"wrong contents after the results \[3, 3, 3\]")
-def check_closed_ring_after_explicit_offsets(cluster):
-    """The write at the position is not inspected, and the next equals one after lseek(2)."""
-
-    def write_at_offsets(descriptor, data):
-        for offset in range(len(data)):
-            assert write_data(submit_io_uring, descriptor, data[offset : offset + 1], offset) == 1
-        return os.lseek(descriptor, len(data), os.SEEK_SET)
-
-    writers = [write_at_offsets, write_with(submit_io_uring), os.write]
+def check_closed_ring_between_plain_writes(cluster):
+    """The second write is not inspected, and the third equals one after lseek(2)."""
+    writers = [os.write, write_with(submit_io_uring), os.write]
     expect_consecutive_writes(cluster, writers, initial_data=b"." * 9)
 
 
@@ -149,8 +132,9 @@ def check_write_after_plain_read_and_io_uring_read(cluster, variant):
     expect_write_after_io_uring_read(cluster, 3, first_data=b"A" * (variant == "later_write"))
 
 
-@register_case()
+@register_case(wrong_result="wrong contents after 1$")
 def check_write_after_plain_read_and_closed_ring(cluster):
+    """The second read is not inspected, and the write equals one after lseek(2)."""
     expect_write_after_io_uring_read(cluster, 3, submit_io_uring)
 
 

@@ -16,7 +16,7 @@ WRONG_RESULT = r"the contents after the results \[.*'ok'\]: b''"
 
 @register_case(wrong_result=WRONG_RESULT if (6, 6) <= KERNEL_VERSION < (7, 3) else None)
 def check_second_job_gets_an_error(cluster):
-    node, peer = cluster.start_nodes("node", "peer")
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
     jobs = [cluster.start_client() for _ in range(2)]
     descriptors = {
         job: job.run_call(os.open, f"{node}/file{index}", os.O_WRONLY | os.O_CREAT)

@@ -14,7 +14,7 @@ from harness import expect_true, read_file, register_case
 
 @register_case()
 def check_syncfs_on_full_pool(cluster):
-    node, peer = cluster.start_nodes("node", "peer")
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
     lower, merged = f"{cluster.directory}/lower", f"{cluster.directory}/merged"
     for directory in lower, merged, f"{node}/upper", f"{node}/work":
         os.mkdir(directory)

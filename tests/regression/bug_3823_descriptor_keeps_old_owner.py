@@ -12,7 +12,7 @@ USER_ID = 1000
 
 @register_case("fifo", "creation_before_takeover", wrong_result=r"fchmod by the owner: 'EPERM'")
 def check_new_owner_changes_mode(cluster, variant):
-    node, peer = cluster.start_nodes("node", "peer")
+    node, peer = cluster.start_nodes("node", "peer", lease_seconds=10)
     client = cluster.start_client()
     if variant == "fifo":
         os.mkfifo(f"{node}/file")

@@ -18,14 +18,14 @@ def check_grown_directory_is_refused(cluster):
         run_diskbound(cluster, "project", "create", f"{root}/{name}")
     run_diskbound(cluster, "quota", "set", f"{root}/products", "--bytes", "10M")
     os.makedirs(f"{root}/scratch/job/output")
-    write_file(f"{root}/scratch/job/output/scene", bytes(50 << 20 if cluster.is_control else 0))
+    write_file(f"{root}/scratch/job/output/scene", bytes(12 << 20 if cluster.is_control else 0))
     cluster.start_process("sleep", "100", cwd=f"{peer}/scratch/job")
     time.sleep(0.5)
 
     cluster.signal_node("peer", signal.SIGSTOP)
     rename = BackgroundCall(os.rename, f"{root}/scratch/job", f"{root}/products/job")
     time.sleep(1.5)
-    write_file(f"{root}/scratch/job/output/scene", bytes(50 << 20))
+    write_file(f"{root}/scratch/job/output/scene", bytes(12 << 20))
     assert not os.path.exists(f"{root}/products/job"), "the rename has not waited for the peer"
     cluster.signal_node("peer", signal.SIGCONT)
     expect_equal(rename.receive_outcome(), "EDQUOT", "the rename")

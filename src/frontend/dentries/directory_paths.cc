@@ -11,6 +11,7 @@
 #include "base/concurrency.h"
 #include "frontend/dentries/nested_mounts.h"
 #include "frontend/kernel/pending_replies.h"
+#include "frontend/kernel/request_deadline.h"
 
 namespace diskbound {
 namespace {
@@ -144,7 +145,8 @@ Task<std::optional<Status>> DirectoryPaths::RunUntilDeadline(Task<Status> task,
   constexpr Duration kPollInterval = std::chrono::milliseconds(100);
   const auto refresh = StartBackgroundRefresh(runtime_, std::move(task));
   while (!co_await refresh->has_ended.WaitFor(kPollInterval)) {
-    if (runtime_.Now() >= deadline.time && refused_move_count_ != deadline.refused_move_count) {
+    if (IsAbandoned(co_await GetCallContext()) ||
+        (runtime_.Now() >= deadline.time && refused_move_count_ != deadline.refused_move_count)) {
       co_return std::nullopt;
     }
   }

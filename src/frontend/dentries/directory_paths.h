@@ -115,7 +115,8 @@ class DirectoryPaths {
   // Updates the watched dentries of the directories on the path of `node_id`, and returns whether
   // lookups now yield one of them instead, or nothing at `deadline`.
   Task<std::optional<bool>> IsPathReplaced(uint64_t node_id, MoveDeadline deadline);
-  // Returns the result of `task`, or nothing at `deadline`, after which `task` continues.
+  // Returns the result of `task`, or nothing at `deadline` or once the request is abandoned. `task`
+  // then continues.
   Task<std::optional<Status>> RunUntilDeadline(Task<Status> task, MoveDeadline deadline);
   void StartCandidateScans();
   Task<> RunCandidateScans();

@@ -25,17 +25,6 @@ bool FilePositions::IsIoUringWorker(pid_t thread_id) {
   return is_worker_by_thread_.Insert(thread_id, name.starts_with("iou-wrk-"));
 }
 
-bool FilePositions::MayBeAsynchronous(pid_t thread_id) {
-  if (IsIoUringWorker(thread_id)) {
-    return true;
-  }
-  const bool waits_for_reply = ReadTextFile(fmt::format("/proc/{}/wchan", thread_id))
-                                   .value_or("")
-                                   .starts_with("request_wait_answer");
-  has_seen_reply_wait_ |= waits_for_reply;
-  return has_seen_reply_wait_ && !waits_for_reply;
-}
-
 std::optional<Transfer> FilePositions::FindReadAtSameOffset(const Transfer& transfer) {
   const History* const read =
       transfer.is_write ? histories_.Find({transfer.handle, false}) : nullptr;
@@ -62,10 +51,9 @@ PositionCheck FilePositions::RecordTransfer(const Transfer& transfer, int open_f
   const bool follows_read =
       FindReadAtSameOffset(transfer) && handles_with_offsets_.Find(transfer.handle) == nullptr;
   const History* const previous = histories_.Find(GetKey(transfer));
-  const bool may_be_asynchronous =
-      (previous != nullptr || !has_seen_reply_wait_) && MayBeAsynchronous(transfer.thread_id);
+  const bool is_from_worker = previous != nullptr && IsIoUringWorker(transfer.thread_id);
   const bool is_first = previous == nullptr || transfer.offset == 0 || follows_read ||
-                        (may_be_asynchronous && !previous->may_be_asynchronous);
+                        (is_from_worker && !previous->is_from_worker);
   const bool is_repeated =
       previous != nullptr && previous->last.size > 0 &&
       (previous->last.offset == transfer.offset || previous->call_offset == transfer.offset);
@@ -73,7 +61,7 @@ PositionCheck FilePositions::RecordTransfer(const Transfer& transfer, int open_f
                            previous->last.GetEndOffset() == transfer.offset;
   histories_.Insert(GetKey(transfer),
                     {transfer, may_be_part ? previous->call_offset : transfer.offset,
-                     is_repeated ? previous->unrepeated_size : transfer.size, may_be_asynchronous});
+                     is_repeated ? previous->unrepeated_size : transfer.size, is_from_worker});
   return is_repeated ? PositionCheck::kRepeatedOffset
          : is_first  ? PositionCheck::kFirstTransfer
                      : PositionCheck::kNone;

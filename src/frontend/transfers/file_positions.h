@@ -7,8 +7,8 @@ namespace diskbound {
 
 enum class PositionCheck : uint8_t {
   kNone,
-  // The handle's first transfer in its direction, one at offset 0, the first that may be
-  // asynchronous after a synchronous one, or a write for which FindReadAtSameOffset has a result.
+  // The handle's first transfer in its direction, one at offset 0, the first that a worker of
+  // io_uring sends after another thread, or a write for which FindReadAtSameOffset has a result.
   kFirstTransfer,
   // The transfer starts where the handle's previous call in that direction may have.
   kRepeatedOffset,
@@ -42,8 +42,8 @@ class FilePositions {
     uint64_t call_offset = 0;
     // The size of the last transfer whose offset was not repeated.
     size_t unrepeated_size = 0;
-    // The result of MayBeAsynchronous for `last`.
-    bool may_be_asynchronous = false;
+    // A worker thread of io_uring has sent `last`.
+    bool is_from_worker = false;
   };
 
   static Key GetKey(const Transfer& transfer) { return {transfer.handle, transfer.is_write}; }
@@ -53,9 +53,6 @@ class FilePositions {
   std::optional<Transfer> FindReadAtSameOffset(const Transfer& transfer);
   Task<bool> MayHaveUsedPosition(Transfer read);
   bool IsIoUringWorker(pid_t thread_id);
-  // A filter for the inspection, which is much slower. It misses an asynchronous transfer whose
-  // thread already waits for another FUSE request.
-  bool MayBeAsynchronous(pid_t thread_id);
 
   TransferInspector& inspector_;
   WorkerPool& workers_;
@@ -63,8 +60,6 @@ class FilePositions {
   int required_flags_;
   // The kernel does advance the position after a write that extends the file.
   bool is_advanced_by_extension_;
-  // /proc/TID/wchan has named the wait of a synchronous request, which some kernels inline.
-  bool has_seen_reply_wait_ = false;
   BoundedCache<Key, History> histories_{kThreadHistorySize};
   // The handles whose last inspected write had an explicit offset, as in a database.
   BoundedCache<FileHandle, bool> handles_with_offsets_{kThreadHistorySize};

@@ -149,7 +149,6 @@ TEST_P(ChangeHintsTest, AreIncompleteOnlyIfAFileWithSeveralLinksHasChanged) {
   EXPECT_EQ(ListHints(), Hints({"incomplete"}));
 }
 
-// Bug 2615. The takeover marks the file without a commit.
 // Bug 2903.
 TEST_P(ChangeHintsTest, OpenBugAreIncompleteAfterAChangeInADirectoryFromAnotherProject) {
   MakeDirectories({"q/moved"});
@@ -167,6 +166,7 @@ TEST_P(ChangeHintsTest, OpenBugAreIncompleteAfterAChangeInADirectoryFromAnotherP
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "has no copy for epoch");
 }
 
+// Bug 2615. The takeover marks the file without a commit.
 TEST_P(ChangeHintsTest, NameAFileThatADeadNodeHasLockedAfterTheCut) {
   WriteFiles("p/c", 2);
   TakeSnapshot("p", "old");

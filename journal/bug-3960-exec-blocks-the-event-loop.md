@@ -12,4 +12,4 @@ and `execve` holds it while it waits for the process's AIO.
 
 **Test.** `tests/regression/bug_3960_exec_beside_asynchronous_read.py`, which `make test-sendfile` runs under 6.12. It fails there with that commit.
 
-**Lead.** The call counters also read a thread's files in `/proc` on the event loop, as in release 0.4.0. Whether any of those reads can meet an `execve` was not examined.
+**Elsewhere.** `CallTracker::IsInPermissionCheck` also reads `wchan` and `stack` on the event loop, but only for a call that walks a path. By reading, `execve` has finished its walks before it takes that lock.

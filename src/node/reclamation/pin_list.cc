@@ -22,7 +22,8 @@ class PinListEditor {
       RecordReader& reader = runner_.GetReader();
       RecordVersionPointer version = allows_cached_ ? reader.FindCachedSector(sector) : nullptr;
       version = version ? reader.FindCachedRecord(version->address) : nullptr;
-      if (version) {
+      // A read of an earlier allocation of the block caches an empty body, which stays valid.
+      if (version && !version->body.empty()) {
         loaded_[sector] = transaction_.Add(std::move(version), /*is_cached=*/true);
         co_return Status();
       }

@@ -236,6 +236,19 @@ TEST_P(UnnamedFileTest, DelayedWriteOfTheInodeFailsTheLinkWithoutADrain) {
   EXPECT_EQ(ReadOnPeer(MakeName("tile")), std::nullopt);
 }
 
+// Bug 3961. The id is that of a deleted file whose block the neighbor in the pin list has reused.
+TEST_P(UnnamedFileTest, LinkSucceedsAfterAReadOfAStaleIdOfItsNeighbor) {
+  const OpenedFile neighbor = CreateUnnamed(data_);
+  const OpenedFile file = CreateUnnamed(data_);
+  Store(neighbor);
+  Store(file);
+  InodeId stale_id = neighbor.attributes.id;
+  --stale_id.allocation_id;
+  ASSERT_EQ(RunForErrno(first_.GetAttributes(stale_id)), ESTALE);
+  EXPECT_EQ(Link(file, "tile"), 0);
+  EXPECT_EQ(ReadOnPeer(MakeName("tile")), data_);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fencing, UnnamedFileTest, testing::Bool(), GetFencingModeName);
 
 }  // namespace

@@ -28,6 +28,8 @@ The store has no timeout, because one that followed the reply would corrupt the 
 | one thread | 53–69; 122–165 | 323–414; 349–485 |
 | several threads | 47–57; 194–266 | 411–668; 214–255 |
 
+[On an idle machine](where-the-time-goes.md#reads-with-the-fix-of-bug-3822), a cached read takes about 80 µs more than in 0.4.0, or 130 with two threads, whose sequential rate on modest falls by a sixth.
+
 **What remains.** The registers of an AIO or io_uring caller do not name the buffer. A queue entry does, but cannot be proven to belong to the request, and a store to a wrong
 address is worse than the bug. The same holds for `O_DIRECT` through an overlay, and for a caller that the node may not trace.
 

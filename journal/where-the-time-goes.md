@@ -219,3 +219,84 @@ The first command's loads ran from a variant of that script, which also prints t
 
 Both commits are slower here than [e63d4e76 was](#against-the-targets): the medians of `peak` by 13 and 14%, and `target` misses its p99 of 100 ms in all six runs.
 That commit did not run on this machine, so the effects of the machine and of the commits before f502a18a were not separated.
+
+## Release 0.4.1 against 0.4.0
+
+No rate of publishing is lower than in 0.4.0 (73d72e92) beyond the range between runs. Two figures are worse: the p50 of `peak-crowded`, and reads on the code path for kernels before 6.9.
+
+Two candidates each alternated three times with 0.4.0, which ran first, without a warmup. Each series had its own 32-core AMD EPYC virtual machine with Linux 6.18.
+8a762f5a has the read of `/proc/TID/wchan` for bug 226 (8923b9be), and c52a9edf follows its revert. Both have the change to `close` (7d2d720f). Later commits were not timed.
+The builds were `scripts/install-dependencies && make`. The loads and the method are those of [Against the targets](#against-the-targets), with the candidate's disk server and load generator
+for both releases. The data verified, and `fsck` was clean after each publishing load. The tables list the runs in order.
+
+| part | figure | 0.4.0, first machine | 8a762f5a | 0.4.0, second machine | c52a9edf |
+| --- | --- | --- | --- | --- | --- |
+| `lab` | tiles/s | 555; 555; 555 | 555; 555; 555 | 555; 555; 555 | 555; 555; 555 |
+| | p50 (ms) | 22; 22; 21 | 20; 21; 20 | 22; 21; 22 | 24; 21; 20 |
+| | p99 (ms) | 48; 52; 52 | 43; 44; 43 | 51; 48; 53 | 54; 46; 42 |
+| | GB/s | 2.99; 2.98; 2.98 | 2.98; 2.98; 2.98 | 2.98; 2.98; 2.98 | 2.97; 2.97; 2.98 |
+| | CAWs per operation | 9.5; 9.5; 9.6 | 10.1; 10.1; 10.1 | 9.5; 9.5; 9.5 | 10.0; 10.0; 10.1 |
+| | reads per operation | 39; 39; 39 | 35; 35; 35 | 39; 39; 39 | 35; 35; 35 |
+| | CPU busy (%) | 78; 76; 76 | 76; 76; 76 | 77; 76; 76 | 74; 75; 76 |
+| | steal (%) | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 6; 2; 0 |
+| `target` | tiles/s | 2,972; 2,960; 2,982 | 2,972; 2,967; 2,981 | 2,977; 2,970; 2,976 | 2,905; 2,979; 2,976 |
+| | p50 (ms) | 52; 58; 41 | 44; 42; 39 | 48; 45; 46 | 77; 44; 39 |
+| | p99 (ms) | 151; 202; 105 | 117; 117; 95 | 165; 137; 133 | 454; 125; 99 |
+| | GB/s | 2.89; 2.89; 2.90 | 2.90; 2.89; 2.90 | 2.90; 2.89; 2.90 | 2.85; 2.90; 2.91 |
+| | CAWs per operation | 4.9; 4.7; 5.2 | 5.1; 5.2; 5.3 | 4.9; 5.0; 5.0 | 4.5; 5.0; 5.2 |
+| | reads per operation | 30; 30; 29 | 26; 26; 26 | 29; 29; 30 | 27; 26; 26 |
+| | CPU busy (%) | 90; 89; 90 | 90; 90; 91 | 90; 90; 90 | 86; 90; 90 |
+| | steal (%) | 0; 1; 0 | 0; 0; 0 | 0; 0; 0 | 3; 0; 0 |
+| `peak` | tiles/s | 9,395; 8,856; 10,278 | 9,286; 9,792; 10,648 | 9,158; 9,470; 9,140 | 8,205; 9,994; 11,074 |
+| | p50 (ms) | 85; 92; 78 | 88; 82; 74 | 88; 85; 90 | 97; 80; 71 |
+| | p99 (ms) | 414; 405; 382 | 378; 360; 375 | 387; 373; 370 | 413; 360; 337 |
+| | CAWs per operation | 1.6; 1.6; 1.5 | 1.5; 1.5; 1.5 | 1.6; 1.6; 1.6 | 1.6; 1.5; 1.5 |
+| | reads per operation | 15; 16; 15 | 12; 12; 12 | 15; 15; 15 | 13; 12; 12 |
+| | CPU busy (%) | 91; 90; 91 | 90; 90; 91 | 90; 91; 91 | 87; 91; 91 |
+| | steal (%) | 0; 1; 0 | 0; 1; 0 | 1; 0; 0 | 3; 0; 0 |
+| `peak-crowded` | tiles/s | 6,175; 6,117; 6,099 | 7,928; 7,958; 7,369 | 5,922; 6,066; 6,064 | 7,890; 8,392; 9,151 |
+| | p50 (ms) | 183; 173; 195 | 262; 275; 308 | 178; 185; 188 | 280; 250; 220 |
+| | p99 (ms) | 3,699; 3,697; 3,810 | 2,603; 2,456; 2,605 | 3,921; 3,703; 3,752 | 2,591; 2,454; 2,418 |
+| | CAWs per operation | 2.8; 2.8; 2.9 | 1.6; 1.6; 1.6 | 2.8; 2.8; 2.8 | 1.6; 1.6; 1.6 |
+| | reads per operation | 20; 20; 20 | 14; 14; 14 | 20; 20; 20 | 14; 14; 13 |
+| | CPU busy (%) | 83; 83; 84 | 84; 84; 84 | 81; 83; 83 | 83; 85; 85 |
+| | steal (%) | 0; 0; 0 | 0; 0; 0 | 1; 0; 0 | 0; 0; 0 |
+
+The uneven LUNs ran only on the second machine.
+
+| part | figure | 0.4.0 | c52a9edf |
+| --- | --- | --- | --- |
+| `lab-jitter` | tiles/s | 555; 554; 555 | 555; 555; 555 |
+| | p50 (ms) | 41; 37; 38 | 35; 35; 34 |
+| | p99 (ms) | 103; 84; 91 | 83; 92; 78 |
+| | GB/s | 2.84; 2.85; 2.87 | 2.98; 2.98; 2.99 |
+| | steal (%) | 4; 0; 0 | 0; 0; 0 |
+| `lab-slow-reads` | tiles/s | 554; 554; 554 | 554; 555; 554 |
+| | p50 (ms) | 53; 52; 51 | 46; 46; 46 |
+| | p99 (ms) | 222; 224; 195 | 182; 204; 183 |
+| | GB/s | 2.97; 2.97; 2.97 | 2.97; 2.98; 2.98 |
+| | steal (%) | 2; 0; 0 | 0; 0; 0 |
+| `lab-unequal` | tiles/s | 553; 554; 554 | 554; 555; 554 |
+| | p50 (ms) | 28; 23; 22 | 21; 22; 21 |
+| | p99 (ms) | 140; 116; 119 | 87; 89; 88 |
+| | GB/s | 2.78; 2.82; 2.81 | 2.98; 2.98; 2.98 |
+| | steal (%) | 6; 0; 0 | 0; 0; 0 |
+
+- The first run of c52a9edf had 3 to 6% of steal time in `lab`, `target` and `peak`, and has the worst latencies of those three loads.
+- `target` kept its p99 under 100 ms in two of the candidates' six runs, and in none of 0.4.0's.
+- `peak-crowded` is 21 to 51% faster than the preceding run of 0.4.0, but slower than e63d4e76 was on another machine (9,377 to 9,809 tiles/s), where 0.4.0 had 6,247 to 6,447.
+  Its median is 7,928 with the read of `wchan` and 8,392 without. No run compared these three commits on one machine, so the cause is unknown.
+
+### Reads with the fix of bug 3822
+
+These followed the loads in each run on the second machine. [The manual](../docs/manual/performance.md#reads-before-linux-69) has the method.
+
+| nodes | threads | cached 4 KiB (median, µs): 0.4.0 | c52a9edf | sequential 1 MiB (MB/s): 0.4.0 | c52a9edf |
+| --- | --- | --- | --- | --- | --- |
+| under `setarch --uname-2.6` | 1 | 37; 30; 23 | 111; 113; 104 | 502; 526; 562 | 544; 519; 524 |
+| | 2 | 35; 30; 23 | 157; 158; 135 | 497; 533; 538 | 474; 448; 426 |
+| without it | 1 | 126; 100; 98 | 103; 105; 97 | 496; 527; 538 | 555; 565; 576 |
+| | 2 | 133; 112; 104 | 91; 104; 93 | 507; 544; 561 | 595; 545; 544 |
+
+The comparison includes every other change since 0.4.0. The sequential rate includes the LUN's round trip for each call, so a faster LUN would probably lose a larger share.
+A cached read of 0.4.0 takes three to four times as long without `setarch` as with it; that was not investigated.

@@ -94,6 +94,23 @@ TEST_F(WriteCheckerTest, AbortedIntentMustNotBeForgottenWhileItExists) {
   EXPECT_THAT(ReplaceJournal({.last_sequence = 1, .abort_horizon = 1}), HasSubstr("outcome"));
 }
 
+// An inode that is freed without a tombstone keeps its aborted intent until the block is reused.
+TEST_F(WriteCheckerTest, PlainWriteRemovesOnlyTheIntentsThatItOverwrites) {
+  const RecordAddress overwritten = {GetFirstSector(superblock.GetFirstBlock(0) + 1) + 7};
+  const RecordAddress adjacent = {overwritten.sector + 1};
+  for (const RecordAddress address : {overwritten, adjacent}) {
+    lun.GetStore().Write(address.sector, Encode(address, {.body = EncodeBody(Region())}));
+  }
+  RecordImage second_intent = intent;
+  second_intent.stamp.sequence = 2;
+  EXPECT_EQ(Replace(overwritten, intent), "valid");
+  EXPECT_EQ(Replace(adjacent, second_intent), "valid");
+  EXPECT_EQ(ReplaceJournal({.abort_horizon = 2}, true), "valid");
+  EXPECT_EQ(WriteBlock(1), "valid");
+  EXPECT_EQ(ReplaceJournal({.last_sequence = 1, .abort_horizon = 2}), "valid");
+  EXPECT_THAT(ReplaceJournal({.last_sequence = 2, .abort_horizon = 2}), HasSubstr("intent 1:2"));
+}
+
 TEST_F(WriteCheckerTest, ClosedJournalMustNotChange) {
   EXPECT_EQ(ReplaceJournal({.is_closed = true}, true), "valid");
   EXPECT_THAT(ReplaceJournal({.is_closed = true, .last_sequence = 1}), HasSubstr("closed journal"));

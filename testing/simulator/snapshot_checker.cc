@@ -211,6 +211,17 @@ class TreeReader {
   SnapshotFiles files_;
 };
 
+// Whether the journal in `journal_sector` may be that of a live or recovering slot, which a cut has
+// to seal.
+bool MayBeMemberJournal(const VolumeView& view, SectorNumber journal_sector) {
+  const Superblock& superblock = view.GetSuperblock();
+  return std::ranges::any_of(superblock.GetSlotIndexes(), [&](SlotIndex index) {
+    const std::optional<Slot> slot = view.ReadRecord<Slot>(superblock.GetSlotAddress(index));
+    return !slot || ((slot->state == SlotState::kLive || slot->state == SlotState::kRecovering) &&
+                     superblock.GetJournalAddress(slot->incarnation).sector == journal_sector);
+  });
+}
+
 }  // namespace
 
 std::string SnapshotFile::ToString() const {
@@ -297,7 +308,8 @@ Status SnapshotChecker::CheckWrite(SectorNumber sector, const RecordImage& image
     const Journal previous = view_.ReadRecord<Journal>({sector}).value();
     const bool is_commit = std::tie(journal->last_sequence, journal->uncommitted_offsets) !=
                            std::tie(previous.last_sequence, previous.uncommitted_offsets);
-    return is_commit ? RecordCut(journal->epoch) : Status();
+    // An incarnation without a slot recovers its predecessors without waiting for the end of a cut.
+    return is_commit && MayBeMemberJournal(view_, sector) ? RecordCut(journal->epoch) : Status();
   }
   return sector == GetCatalogAddress(superblock).sector ? VerifySnapshots() : Status();
 }

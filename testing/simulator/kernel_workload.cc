@@ -218,13 +218,15 @@ Task<Status> KernelWorkload::WriteCells(Call call) {
       is_append ? std::nullopt : std::optional((call.cell_index + 1) * kCellSize - part.size());
   CO_ASSIGN_OR_RETURN(const uint64_t position, co_await call.client.kernel->Write(
                                                    descriptor, offset, part, part_count, observer));
-  for (RegisterWrite* const write : progress->values) {
-    if (is_append && write != progress->values.back()) {
-      // The node has repeated the append, so no later read may find the earlier attempt.
+  for (size_t index = 0; index < progress->values.size(); ++index) {
+    RegisterWrite& write = *progress->values[index];
+    if (is_append && index + 1 < progress->values.size()) {
+      // The node has repeated the append, so no later call may find this attempt's value or size.
       CountBranch("kernel.append_repeated");
-      write->end_index = write->first_index;
+      write.end_index = write.first_index;
+      progress->presences[index]->end_index = 0;
     } else {
-      CompleteWrite(call, *write);
+      CompleteWrite(call, write);
     }
   }
   if (is_append && position / kCellSize > progress->values.back()->first_index) {

@@ -15,6 +15,9 @@ UNKNOWN_OUTCOMES = {
     **dict.fromkeys(("link", "submit", "take"), frozenset({"EIO", "ENOTCONN", "ECONNABORTED"})),
 }
 READ_ERRORS = {"EIO", "ESTALE", "ETIMEDOUT", "ENOTCONN", "ECONNABORTED"}
+NORMAL_OUTCOMES = {"ok", "ENOENT", "EEXIST", "ESTALE", "SQLITE_BUSY"}
+
+Fault = collections.namedtuple("Fault", "kind node start end")
 
 
 def may_have_effect(call):
@@ -97,6 +100,28 @@ def check_database(calls, directory):
         is_lost = call["outcome"] == "ok" and call["token"] not in counts
         if is_lost or call["outcome"] in ("SQLITE_CORRUPT", "SQLITE_NOTADB"):
             yield f"lost or corrupt transaction: {call}"
+
+
+def check_errors(calls, faults, lease_seconds):
+    """On a node without a fault, a call can only time out, after one to two lease periods."""
+    for call in calls:
+        seconds = call["end"] - call["start"]
+        is_failure = call["outcome"] not in NORMAL_OUTCOMES and "-" not in call["outcome"]
+        if not is_failure and seconds < lease_seconds:
+            continue
+        recent_faults = [
+            fault
+            for fault in faults
+            if fault.start <= call["end"] and call["start"] <= fault.end + lease_seconds
+        ]
+        if any(
+            fault.kind == "server" or fault.node == call["worker"][0] for fault in recent_faults
+        ):
+            continue
+        # A transaction consists of many system calls, each with its own limit.
+        is_too_long = seconds > 2 * lease_seconds and call["kind"] != "commit"
+        if not recent_faults or seconds < 0.95 * lease_seconds or is_too_long:
+            yield f"the faults {recent_faults} do not explain {call}"
 
 
 def list_violations(calls, directory):

@@ -20,7 +20,7 @@ import run_regressions
 from client_workers import GROUP_ID, run_worker
 from cutting_proxy import CuttingProxy
 from harness import CASES, Case, expect_equal
-from record_checker import list_violations
+from record_checker import Fault, check_errors, list_violations
 from snapshot_commands import expect_clean_volume
 
 NODE_NAMES = ("a", "b", "c")
@@ -37,7 +37,8 @@ class FaultyCluster:
     def __init__(self, cluster):
         self.cluster = cluster
         cluster.start_server(size="8G", is_persistent=True)
-        cluster.run_tool("mkfs", "--lease-period", f"{LEASE_SECONDS}s")
+        cluster.lease_seconds = max(LEASE_SECONDS, cluster.options.min_lease_seconds)
+        cluster.run_tool("mkfs", "--lease-period", f"{cluster.lease_seconds}s")
         self.proxies = {name: CuttingProxy(cluster.device) for name in NODE_NAMES}
         for name in NODE_NAMES:
             self.mount_node(name)
@@ -49,7 +50,7 @@ class FaultyCluster:
 
     def inject_fault(self, fault, name):
         cluster = self.cluster
-        seconds = random.uniform(0.2, 1.5 * LEASE_SECONDS)
+        seconds = random.uniform(0.2, 1.5 * cluster.lease_seconds)
         if fault == "cut":
             self.proxies[name].max_delay_seconds = random.choice([0.01, 1, 8])
             self.proxies[name].cut_probability = random.choice([0.002, 0.02])
@@ -80,21 +81,26 @@ class FaultyCluster:
 
 
 def inject_faults(faulty_cluster, clients):
-    """Returns when the workers in `clients` have stopped."""
+    """Returns the faults, when the workers in `clients` have stopped."""
     cluster = faulty_cluster.cluster
     deadline = time.monotonic() + float(os.environ.get("LOAD_SECONDS", "60"))
-    fault_counts = collections.Counter()
+    faults = []
     while time.monotonic() < deadline:
         time.sleep(random.uniform(0.3, 1.5))
         if not cluster.is_control:
             fault = random.choice(os.environ.get("LOAD_FAULTS", FAULT_NAMES).split(","))
-            faulty_cluster.inject_fault(fault, random.choice(get_node_names("LOAD_FAULTY_NODES")))
-            fault_counts[fault] += 1
+            name, start_time = (
+                random.choice(get_node_names("LOAD_FAULTY_NODES")),
+                time.monotonic(),
+            )
+            faulty_cluster.inject_fault(fault, name)
+            faults.append(Fault(fault, name, start_time, time.monotonic()))
     # Calls of the workers that follow a late command can reveal its effect.
-    time.sleep(2 * LEASE_SECONDS)
+    time.sleep(2 * cluster.lease_seconds)
     pathlib.Path(cluster.directory, "stop").touch()
     expect_equal({client.receive_outcome() for client in clients}, {"ok"}, "the workers' outcomes")
-    print("faults:", dict(fault_counts))
+    print("faults:", dict(collections.Counter(fault.kind for fault in faults)))
+    return faults
 
 
 def create_directories(directory):
@@ -125,12 +131,14 @@ def run_load(cluster):
         for kind in WORKER_KINDS:
             clients.append(cluster.start_client())
             clients[-1].start_call(run_worker, cluster.binary, cluster.directory, name, kind)
-    inject_faults(faulty_cluster, clients)
+    faults = inject_faults(faulty_cluster, clients)
     logs = pathlib.Path(cluster.directory).glob("*.jsonl")
     calls = [json.loads(line) for log in logs for line in log.read_text().splitlines()]
     print_counts(calls)
     cluster.stop_nodes()
     violations = list_violations(calls, f"{cluster.mount_node('checker')}/load")
+    if "io_timeout" not in cluster.options.mount_options:
+        violations += check_errors(calls, faults, cluster.lease_seconds)
     for violation in violations[:10]:
         print(violation)
     expect_equal(len(violations), 0, "the number of violations")

@@ -8,11 +8,10 @@ import json
 import pathlib
 import sys
 
-from check_record import RecordChecker, read_entries
+from check_record import MARK_REPORTS, RecordChecker, read_entries
 from contention_client import COUNTER_SLOT
 
 Call = collections.namedtuple("Call", "function file slot value step_start start end error node")
-MARK_REPORTS = {"fsync", "msync", "increment", "link", "rename"}
 
 
 class LowerBound:
@@ -102,7 +101,9 @@ class ContentionChecker(RecordChecker):
             return
         fault_count = len(self.list_faults(call.step_start, call.end))
         is_mark = call.error == "EIO" and call.function in MARK_REPORTS and fault_count
-        if not is_mark and not (call.error == "ETIMEDOUT" and fault_count):
+        if call.error == "ETIMEDOUT":
+            self.check_failure(call)
+        elif not is_mark:
             self.violations.append(f"no fault explains {call}")
 
     def check_calls(self):
@@ -135,9 +136,16 @@ class JobChecker(RecordChecker):
                 self.violations.append(f"an incomplete file has no mark: {job}")
             elif not has_fault and (missing_indexes or job["exit_code"]):
                 self.violations.append(f"a job has failed without a fault: {job}")
-            elif job["is_renamed"] is False and (job["close_count"] or not has_fault):
-                # A rename can also give EIO for a fault of its own node.
-                self.notes["the rename of an intact file gave EIO"].append(job)
+            elif job["is_renamed"] is False:
+                self.counts["refused but intact"] += not missing_indexes
+                may_be_marked = has_fault and not job["close_count"]
+                if job["is_marked"] is True and not may_be_marked:
+                    self.violations.append(f"the file has a false mark: {job}")
+                elif job["is_marked"] is not True and not self.has_rename_fault(job):
+                    self.violations.append(f"the rename of an unmarked file gave EIO: {job}")
+
+    def has_rename_fault(self, job):
+        return self.has_fault(job["rename_node"], job["rename_start"], job["end"])
 
 
 def check_contention(directory):

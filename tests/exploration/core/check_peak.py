@@ -99,6 +99,8 @@ class PeakChecker(RecordChecker):
         if not self.has_fault(call.node, start, call.end):
             subject = f"{call.function} gave {call.error}" + (" slowly" if is_slow else "")
             self.notes[f"{subject} without a fault"].append(call)
+            if call.function != "reread":
+                self.check_failure(call)
 
     def link_renames(self):
         """A rename also removes its source. The final listing decides an unknown outcome."""

@@ -4,6 +4,7 @@
 import collections
 import json
 import math
+import os
 import pathlib
 import re
 import sys
@@ -16,9 +17,14 @@ NO_EFFECT_ERRORS = {"ETIMEDOUT", "ESTALE", "ENOSPC", "EDQUOT", "ELOOP", "EBUSY"}
 QUERIES = {"read", "load", "fstat", "stat", "getxattr", "list", "fsync", "close"}
 ARRAY_FAULTS = {"array_stall", "array_crash", "sectors", "thin_pool", "fill", "power_loss"}
 PARTIAL_FAULTS = {"stall", "hold", "drop", "slow", "medium", "no_space", "uneven", "cut"}
+MARK_REPORTS = {"fsync", "msync", "increment", "sync_log", "link", "link_handle", "rename"}
+# Bug 307: page faults and changes of a size have no timeout beside a peer that only heartbeats.
+UNLIMITED_CALLS = {"load", "store", "read_mapping", "append", "truncate", "ftruncate", "fallocate"}
 BACKGROUND_COMMIT_SECONDS = 5
 MAX_STATE_COUNT = 300
 EXPECTED_REFUSAL = re.compile("the root of a project|has no snapshot| exists|is not connected")
+
+ModelCall = collections.namedtuple("ModelCall", "label function node start end error")
 
 
 def read_entries(path):
@@ -64,6 +70,7 @@ class RecordChecker:
             self.events[event["kind"]].append(event)
         settings = json.loads((directory / "settings.json").read_text())
         self.lease_seconds = settings["lease_seconds"]
+        self.has_io_timeout = "io_timeout" in settings["mount_options"]
         self.max_wait = self.lease_seconds * (0.4 if settings.get("isolate") else 1.25)
         self.counts = collections.Counter()
         self.notes = collections.defaultdict(list)
@@ -79,12 +86,13 @@ class RecordChecker:
             for fault in self.events["fault"]
         )
 
-    def list_faults(self, start, end):
+    def list_faults(self, start, end, grace_seconds=None):
         """Returns the faults of all nodes that can have delayed a call."""
+        grace_seconds = grace_seconds or self.lease_seconds
         return [
             fault
             for fault in self.events["fault"]
-            if fault["start"] <= end and start <= fault["end"] + self.lease_seconds
+            if fault["start"] <= end and start <= fault["end"] + grace_seconds
         ]
 
     def check_wait(self, call):
@@ -95,13 +103,26 @@ class RecordChecker:
         faults = [fault["fault"] for fault in self.list_faults(call.start, call.end)]
         subject = "longest wait " + ("beside a fault" if faults else "without a fault")
         self.counts[subject] = max(self.counts[subject], round(seconds, 1))
-        # Bugs 307, 713 and 804: a call can wait longer for two failures, or for a live peer.
-        has_known_issue = sum(len(fault.split("+")) for fault in faults) > 1
-        has_known_issue |= bool(PARTIAL_FAULTS.intersection(faults))
-        if seconds > self.lease_seconds and has_known_issue:
-            self.notes["a wait for several or partial faults exceeds a lease period"].append(call)
-        elif seconds > self.lease_seconds * (1 if faults else 0.5):
+        # Bugs 713 and 804: a call can wait twice as long for two failures, or for a live peer.
+        recent_faults = self.list_faults(call.start, call.end, min(self.lease_seconds, 8))
+        parts = [part for fault in recent_faults for part in fault["fault"].split("+")]
+        has_partial_fault = bool(PARTIAL_FAULTS.intersection(parts))
+        max_period_count = 2 if len(parts) > 1 or has_partial_fault else 1 if faults else 0.5
+        if has_partial_fault and call.function in UNLIMITED_CALLS:
+            max_period_count = math.inf
+        if seconds > self.lease_seconds * max_period_count:
             self.violations.append(f"a wait of {seconds:.1f} s beside the faults {faults}: {call}")
+        elif seconds > self.lease_seconds:
+            self.notes["a wait for several or partial faults exceeds a lease period"].append(call)
+
+    def check_failure(self, call):
+        """Checks a timeout or an unknown outcome on a node without a fault."""
+        has_waited = self.has_io_timeout or call.end - call.start > self.lease_seconds * 0.95
+        is_timeout = has_waited and bool(self.list_faults(call.start, call.end))
+        may_report_mark = call.function in MARK_REPORTS and self.list_faults(0, call.end)
+        is_allowed = {"ETIMEDOUT": is_timeout, "EIO": is_timeout or may_report_mark}
+        if call.error in {"ETIMEDOUT", *UNKNOWN_ERRORS} and not is_allowed.get(call.error):
+            self.violations.append(f"no mark or timeout explains {call}")
 
     def print_result(self, call_count):
         """Returns whether there is a violation."""
@@ -135,17 +156,36 @@ class RecordChecker:
             return successors
         return [*successors, state]
 
-    def note_error(self, label, state, call):
+    def note_error(self, state, call, summary):
         """Lists the errors that neither a fault of the node nor a removed tree explains."""
         handle = call["arguments"][0]
         key = state.handles[handle][0] if handle in state.handles else state.names.get(handle)
         if key not in (None, DIRECTORY) and state.inodes[key].is_in_removed_tree:
             return
         if call["error"] in UNKNOWN_ERRORS | NO_EFFECT_ERRORS and not call["has_fault"]:
-            self.notes[f"{call['function']} gave {call['error']} without a fault"].append(label)
+            self.notes[f"{call['function']} gave {call['error']} without a fault"].append(summary)
+            self.check_failure(summary)
+
+    def check_mark(self, states, call, writers):
+        """A mark needs a fault of a node that had the file open. `writers` has those opens by inode."""
+        if call["error"] != "EIO" or call["has_fault"] or call["function"] not in MARK_REPORTS:
+            return
+        keys = {
+            state.handles[argument][0] if argument in state.handles else state.names.get(argument)
+            for state in states
+            for argument in call["arguments"][:2]
+        }
+        self.counts["checked marks"] += 1
+        if not any(
+            self.has_fault(writer["node"], writer["start"], writer.get("close_time", call["end"]))
+            for key in keys
+            for writer in writers[key]
+        ):
+            self.violations.append(f"no writer's fault explains the mark of {call}")
 
     def check_client(self, name, calls):
-        states, open_times, last_errors = [State()], {}, {}
+        states, opens, last_errors = [State()], {}, {}
+        writers = collections.defaultdict(list)
         snapshots = [
             snapshot | {"differences": None, "tree": self.select_files(snapshot["name"], name)}
             for snapshot in self.events["snapshot"]
@@ -156,20 +196,34 @@ class RecordChecker:
             label = f"{name}:{index + 1}"
             handle = call["arguments"][0]
             if call["function"] == "open":
-                open_times[handle] = call["start"]
+                opens[handle] = call
+            elif call["function"] == "close" and handle in opens:
+                opens[handle]["close_time"] = call["end"]
             if call["function"] == "remove_tree" and call.get("result"):
                 call["error"] = "ENOENT" if "No such file" in call["result"] else "EIO"
             if call["error"] == "ENOTCONN" == last_errors.get(call["node"]):
                 call["error"] = "ELOOP"  # The node had ended before the call.
             else:
                 last_errors[call["node"]] = call["error"]
-            start = open_times.get(handle, call["start"])
+            start = opens.get(handle, call)["start"]
             call["has_fault"] = self.has_fault(call["node"], start, call["end"])
             self.counts[call["error"] or "success"] += 1
-            self.note_error(label, states[0], call)
+            summary = ModelCall(label, *(call[field] for field in ModelCall._fields[1:]))
+            self.note_error(states[0], call, summary)
+            # The command's process closes the descriptors that it inherits, on every node.
+            inherited = states[0].handles if call["function"] == "remove_tree" else []
+            nodes = {opens[other]["node"] for other in inherited}
+            if not any(self.has_fault(node, call["start"], call["end"]) for node in nodes):
+                self.check_wait(summary)
+            self.check_mark(states, call, writers)
             if call["end"] - call["start"] > self.max_wait and not call["has_fault"]:
                 self.notes[f"{call['function']} waited over {self.max_wait} s"].append(label)
             states = [item for state in states for item in self.list_successors(state, call)]
+            if call["function"] == "open" and call["arguments"][2] & (os.O_WRONLY | os.O_RDWR):
+                for key in {
+                    state.handles[handle][0] for state in states if handle in state.handles
+                }:
+                    writers[key].append(call)
             if call["function"] == "close" or (call["function"] == "open" and call["error"]):
                 for state in states:
                     state.handles.pop(handle, None)

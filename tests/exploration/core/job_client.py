@@ -16,7 +16,8 @@ import threading
 import time
 
 from run_load import run_regressions  # isort: skip
-from harness import get_outcome, read_file
+from harness import BackgroundCall, get_outcome, read_file
+from peak_client import has_mark
 
 STRIDE = 3000
 MAX_VALUE_COUNT = 100
@@ -32,6 +33,7 @@ class JobClient:
         self.settings = settings
         self.node = node
         self.inode_number = None
+        self.rename_fields = {}
         self.nodes = [f"n{index}" for index in range(settings["nodes"])]
         self.name = f"{node}-{index}"
         self.record = os.open(
@@ -70,7 +72,7 @@ class JobClient:
             os.ftruncate(descriptor, MAX_VALUE_COUNT * STRIDE)
             mapping = mmap.mmap(descriptor, 0)
         for _ in range(random.randrange(3)):
-            arguments = name, descriptor, random.randrange(8), random.choice([0, 0.01, 0.3])
+            arguments = (name, descriptor, random.randrange(8), random.choice([0, 0.01, 0.3]))
             threading.Thread(target=self.repeat_side_calls, args=arguments, daemon=True).start()
         pause, sync_fraction = (random.choice([0, 0.005, 0.05]), random.choice([0, 0, 0.1]))
         has_failed_sync = False
@@ -92,7 +94,9 @@ class JobClient:
         """Returns whether a rename succeeds, and the indexes of the missing values."""
         data = None
         while True:
-            source = self.get_path(self.choose_node(), name)
+            node = self.choose_node()
+            source = self.get_path(node, name)
+            self.rename_fields = {"rename_node": node, "rename_start": time.monotonic()}
             # After a refused rename, this thread could not open the file.
             if not isinstance(data, bytes):
                 data = get_outcome(read_file, source)
@@ -104,6 +108,9 @@ class JobClient:
                 if outcome in ("ok", "ENOENT", "EIO"):
                     break
             time.sleep(0.2)
+        if outcome == "EIO":
+            # Another thread is not subject to the refusal.
+            self.rename_fields["is_marked"] = BackgroundCall(has_mark, source).receive_outcome()
         get_outcome(os.unlink, source if outcome == "EIO" else f"{source}.done")
         indexes = range(self.progress[0])
         return outcome != "EIO", [
@@ -124,7 +131,7 @@ class JobClient:
         entry = {"name": name, "node": self.node, "start": start, "exit_code": exit_code}
         entry["is_renamed"], entry["missing_indexes"] = self.verify_file(name)
         entry |= dict(zip(["written_count", "synced_count", "close_count"], self.progress))
-        entry |= {"inode": self.inode_number}
+        entry |= {"inode": self.inode_number} | self.rename_fields
         entry |= {"store_fraction": store_fraction, "end": time.monotonic()}
         os.write(self.record, json.dumps(entry).encode() + b"\n")
         time.sleep(0.2 if exit_code else 0)

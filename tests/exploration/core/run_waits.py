@@ -37,6 +37,11 @@ SHARED_STATES = ("reading", "idle_writer", "listed", "working_directory", "open_
 CHILD_NAMES = {"helper": [b"diskbound-help"], "children": [b"diskbound-help", b"fuse-watchdog"]}
 BLOCK_CHANGES = ("write", "write_close", "write_o_sync", "store", "punch", "open_truncate")
 MOVES = ("move", "replace", "exchange", "move_subdirectory")
+# The index of the step that can report a mark. A write with O_SYNC includes an fsync.
+MARK_REPORT_STEPS = dict.fromkeys(
+    ("fsync", "write_o_sync", "link", "rename", "move", "exchange"), 0
+)
+MARK_REPORT_STEPS |= dict.fromkeys(("write", "append", "store"), 1)
 # Added to each limit, for the scheduling of hundreds of processes.
 TOLERANCE_SECONDS = 2
 
@@ -347,9 +352,13 @@ class WaitRound:
                     )
         has_outage = self.fault.startswith("outage") and self.options.io_timeout
         allowed_errors = {None}
-        allowed_errors |= {"ETIMEDOUT"} if self.fault == "two_nodes" or has_outage else set()
+        min_seconds = 0.95 * (self.options.io_timeout or self.options.lease_seconds)
+        has_waited = steps[-1]["end"] - steps[-1]["start"] > min_seconds
+        if has_waited and (self.fault == "two_nodes" or has_outage):
+            allowed_errors |= {"ETIMEDOUT", "EIO"} if has_outage else {"ETIMEDOUT"}
         may_be_marked = state.may_be_marked and self.fault != "short_pause"
-        allowed_errors |= {"EIO"} if may_be_marked or has_outage else set()
+        if may_be_marked and MARK_REPORT_STEPS.get(plan["name"]) == steps[-1]["step"]:
+            allowed_errors.add("EIO")
         if error not in allowed_errors:
             description = f"step {steps[-1]['step']} of {plan['name']} gave {error}"
             self.report_violation("error", description, case)

@@ -103,7 +103,7 @@ class ChurnScenario(ToolCalls):
         self.counts[f"fault: {kind}"] += 1
         if kind == "pause":
             self.cluster.signal_node(name, signal.SIGSTOP)
-            time.sleep(self.random.choice([1, 5]))
+            time.sleep(self.random.choice([0.25, 1.25]) * self.cluster.lease_seconds)
             self.cluster.resume_until_rejoin(name)
             return
         self.cluster.stop_node(name, signal.SIGKILL if kind == "kill" else signal.SIGTERM)
@@ -182,7 +182,11 @@ class ChurnScenario(ToolCalls):
             self.crash_all_nodes()
         elif kind == "scrub":
             # Continual renames can hide a file from every walk (bug 217).
-            self.run_tool(kind, self.cluster.device, exit_codes=(0, 8))
+            result = self.run_tool(kind, self.cluster.device, "--json", exit_codes=(0, 8))
+            # A scrub that cannot run exits with 8 too, but has no such report.
+            unverified_paths = json.loads(result.stdout or "{}").get("unverified_paths")
+            expect_equal(result.returncode, 8 if unverified_paths else 0, "the exit code of scrub")
+            self.counts["scrubs with unverified paths"] += bool(unverified_paths)
         elif kind == "repair":
             path = f"{directory}/{self.random.choice(['d0', 'd1', 'f0', 'f1'])}"
             result = self.run_tool(kind, path, exit_codes=(0, 1))
@@ -220,11 +224,11 @@ class ChurnScenario(ToolCalls):
             *["--reservations"] * self.random.randrange(2),
             size="300M" if "full" in self.features else "1G",
         )
-        cluster.lease_seconds = 4
+        cluster.lease_seconds = max(4, cluster.options.min_lease_seconds)
         if cluster.options.first_binary:
             old_tree = self.upgrade_crashed_volume()
         else:
-            cluster.run_tool("mkfs", "--lease-period", "4s")
+            cluster.run_tool("mkfs", "--lease-period", f"{cluster.lease_seconds}s")
         for name in NODE_NAMES:
             self.mount_node(name)
         mount = cluster.get_mount_point("operator")

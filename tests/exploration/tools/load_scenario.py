@@ -79,7 +79,8 @@ class LoadScenario(ToolCalls):
             self.kill_node(name)
             return lambda: self.restart_node(name)
         if kind == "stall":
-            cluster.inject_fault("--initiator", name, "--stall", "--duration", "5s")
+            duration = f"{cluster.lease_seconds * 5 // 4}s"
+            cluster.inject_fault("--initiator", name, "--stall", "--duration", duration)
             return cluster.clear_faults
         if kind == "pause":
             cluster.signal_node(name, signal.SIGSTOP)

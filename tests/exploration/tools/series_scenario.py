@@ -42,7 +42,8 @@ class SeriesScenario(ToolCalls):
         self.cluster.start_server(*["--reservations"] * self.random.randrange(2), size="8G")
 
     def format_volume(self):
-        self.cluster.run_tool("mkfs", "--lease-period", "4s", "--size", f"{self.size_megabytes}M")
+        period = f"{max(4, self.cluster.options.min_lease_seconds)}s"
+        self.cluster.run_tool("mkfs", "--lease-period", period, "--size", f"{self.size_megabytes}M")
         self.mount_nodes()
         os.mkdir(self.reference)
         for name in TOP_DIRECTORIES:

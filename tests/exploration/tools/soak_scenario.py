@@ -165,7 +165,11 @@ class SoakScenario(ToolCalls):
 
     def try_tool(self, *arguments):
         """Returns whether the command has succeeded, and prints a failure."""
-        result = self.run_tool(*arguments, exit_codes=(0, 1, 4, 8))
+        result = self.run_tool(*arguments, exit_codes=(0, 1, 8))
+        if result.returncode == 8:
+            expect_equal(
+                result.stdout.partition(":")[0], "unverified", f"the output of {arguments}"
+            )
         if result.returncode != 0:
             self.counts[f"failed {arguments[0]}"] += 1
             print(f"{arguments} exited with {result.returncode}: {result.stdout} {result.stderr}")

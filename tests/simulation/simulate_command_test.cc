@@ -33,7 +33,7 @@ TEST_P(PreviouslyFailedSeedTest, Passes) { EXPECT_THAT(RunSeeds(GetParam(), 1, 1
 INSTANTIATE_TEST_SUITE_P(Seeds, PreviouslyFailedSeedTest,
                          testing::Values(5000754, 8001626, 8005078, 350000735, 400004067, 400018079,
                                          500016014, 600008544, 600021192, 600023214, 600035223,
-                                         2701100004567, 2701100005500, 2701100009472),
+                                         700000996, 2701100004567, 2701100005500, 2701100009472),
                          testing::PrintToStringParamName());
 
 using RepeatedSeedTest = testing::TestWithParam<int>;

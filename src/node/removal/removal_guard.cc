@@ -35,6 +35,13 @@ bool DependsOnParent(const Inode& inode) {
          !inode.has_had_links;
 }
 
+// Runs `check` for a linked directory on whose inode the transaction places an intent. Its removal
+// then means that a peer has aborted the transaction, and the name may have another inode or none.
+Task<Status> ReportRemovalAsConflict(Task<Status> check) {
+  const Status status = co_await std::move(check);
+  co_return HasErrorCode(status, ENOENT) ? MakeError(ErrorKind::kConflict) : status;
+}
+
 }  // namespace
 
 Task<Status> RemovalGuard::PrepareCommit(Session& session, Transaction& transaction) {
@@ -59,7 +66,13 @@ Task<Status> RemovalGuard::PrepareCommit(Session& session, Transaction& transact
   });
   for (const InodeId id : directories) {
     if (id != transaction.GetRemovedTree() && !rebuilt_directories_.contains(id)) {
-      transaction.AddCommitCheck(CheckDirectoryLinked(session, id));
+      const auto found = inodes.find(id);
+      const bool changes_linked_inode =
+          found != inodes.end() &&
+          DecodeBody<Inode>(found->second.GetOldBody()).value_or(Inode()).link_count > 0;
+      Task<Status> check = CheckDirectoryLinked(session, id);
+      transaction.AddCommitCheck(changes_linked_inode ? ReportRemovalAsConflict(std::move(check))
+                                                      : std::move(check));
     }
   }
   for (const auto& [id, change] : inodes) {

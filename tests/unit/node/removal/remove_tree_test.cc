@@ -334,6 +334,35 @@ TEST_P(RemoveTreeTest, FullVolumeGetsBackWhatNoSnapshotRetains) {
   CheckVolume();
 }
 
+// Bug 3984.
+TEST_P(RemoveTreeTest, AbortedRenameIsRepeatedAfterTheRemovalOfItsTarget) {
+  MakeDirectories({"t", "source", "target"});
+  ASSERT_EQ(RemoveTree("t"), 0);
+  WaitForReclamation();
+  const InodeId source_id = GetId("source");
+  const SectorNumber target_sector = GetId("target").GetAddress().sector;
+  const EntryName source = MakeName("source");
+  const EntryName target = MakeName("target");
+  // The peer aborts the rename between its intents and its commit checks.
+  const auto is_delayed = std::make_shared<bool>();
+  InterceptFirst([=](const LunCommand& command, CommandPlan& plan) {
+    if (command.kind == Command::Kind::kCompareAndWrite && command.sector == target_sector &&
+        !std::exchange(*is_delayed, true)) {
+      plan.reply_delay = kLeasePeriod / 4;
+    }
+  });
+  const auto result = world_.Start(process_, first_.Rename(root_, source, target, RenameMode()));
+  world_.RunFor(kLeasePeriod / 100);
+  ASSERT_TRUE(*is_delayed);
+  ASSERT_OK(Run(second_.RemoveDirectory(root_, target)));
+  ASSERT_FALSE(result->has_value());
+  world_.RunFor(kLeasePeriod);
+  ASSERT_TRUE(result->has_value());
+  ASSERT_OK(result->value());
+  EXPECT_EQ(GetId("target"), source_id);
+  ExpectInodeCount(1);
+}
+
 // Bug 2654.
 TEST_P(RemoveTreeTest, LinksThatNeedACopyKeepNoOtherFileOnAFullVolume) {
   MakeDirectories({"t"});

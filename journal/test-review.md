@@ -354,3 +354,15 @@ An independent review of c357cdb1..8a762f5a, by reading only. It includes the ta
 | The expected failures of 2205, 3120, 3724 and two of 226 must pass | Stricter. 2205, 3120 and 226 have new ones for what remains. |
 | `run_waits.py` gives no surviving holder the caller's lock | Justified: such a call blocks by design. |
 | Rewritten mutants | Each removes the same rule. |
+
+## Corrections of the simulator's checkers for release 0.4.1
+
+A model that wrote none of these changes has read them. With them, all 655 mutants of commit 3e24af39 are caught.
+
+| change | verdict |
+| --- | --- |
+| A commit ends a cut only if its journal may belong to a slot (bug 3980) | As strict: the snapshot is still compared with the state at the cut. Only the instant was wrong. It has no scripted test, only two seeds. |
+| A plain write ends the tracking of the intents that it overwrites (bug 3982) | As strict: such an intent is no longer on the LUN, and the write must still lie in its node's pool. |
+| A repeated append's earlier attempt loses its size (bug 3983) | As strict: the last attempt's size is required, and the earlier one is no longer accepted. It has no scripted test, only its seed. |
+
+Since the review above, [the check of 0.4.1](check-of-0.4.1.md) has tightened the checkers in `tests/exploration`, and the two cases of bug 226 are [expected failures again](bug-3960-exec-blocks-the-event-loop.md).
